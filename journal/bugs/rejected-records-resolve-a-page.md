@@ -17,3 +17,6 @@ So it now begins with the first tick in which most records are rejected, as for 
 
 **Cost.** A log in which most lines are not requests, as a container's may be, keeps its site's rules from being SAFE. A minority of rejected records still only opens a ticket.
 If requests stop and only such lines go on, that is a gap too, so the page of a `below` total may wait as it does for any refused input.
+
+**What failed.** Any run of such ticks was at first a gap, so stray lines between a good shipper's batches held a page for ever. A tester of the fixes showed that with `stray_bad_lines_hold_a_page_for_ever`.
+A run now counts only if its records come at least half as fast as the good ones did: `stray_lines_between_the_batches_of_a_good_shipper_are_no_gap`.

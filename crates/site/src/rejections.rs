@@ -61,6 +61,12 @@ impl Spell {
         self.through.since(self.from) >= LASTING_TICKS
     }
 
+    /// Whether its records came at least half as fast as so many good ones of the last 10 s. Otherwise they are strays
+    /// between another shipper's batches.
+    fn rivals(&self, good: u64) -> bool {
+        2 * self.records * LATE_SPAN_TICKS >= good * self.through.since(self.from).max(LASTING_TICKS)
+    }
+
     fn gap(self, is_growing: bool) -> Gap {
         Gap { cause: Caveat::InputBlocked, from: self.from, through: self.through, is_growing }
     }
@@ -85,7 +91,8 @@ impl Rejections {
     /// The gap of a site that is rejecting most of its records. It begins with the first such tick, although it does not grow
     /// yet, since a window would otherwise drain and resolve its page before the site is known to be blind.
     pub fn gap(&self) -> Option<Gap> {
-        Some(self.remembered.spell.or(self.remembered.run)?.gap(self.is_blind()))
+        let run = self.remembered.run.filter(|run| run.rivals(self.latest.iter().map(|it| it.1).sum()));
+        Some(self.remembered.spell.or(run)?.gap(self.is_blind()))
     }
 
     fn is_blind(&self) -> bool {
@@ -129,7 +136,7 @@ impl Rejections {
         if bad > good && rejected > 0 {
             *spell = Some(spell.or(*run).unwrap_or(Spell::at(tick)).and(tick, rejected));
         }
-        let ended_run = run.take_if(|_| rejected <= accepted);
+        let ended_run = run.take_if(|_| rejected <= accepted).filter(|run| run.rivals(good));
         if rejected > accepted {
             *run = Some(run.unwrap_or(Spell::at(tick)).and(tick, rejected));
         }

@@ -44,6 +44,15 @@ fn rejected_records_are_a_gap_from_the_first_of_them_and_stay_one() {
 }
 
 #[test]
+fn stray_lines_between_the_batches_of_a_good_shipper_are_no_gap() {
+    let mut site = Site::new(MEAN_OF_X);
+    for (seconds, accepted, rejected) in [(1, 200, 0), (3, 0, 1), (1, 200, 0)] {
+        let sealed = run(&mut site, seconds, accepted, rejected);
+        assert!(sealed.gaps.iter().all(|(_, gaps)| gaps.is_empty()), "{:?}", sealed.gaps);
+    }
+}
+
+#[test]
 fn one_bad_batch_or_a_minority_of_bad_records_blinds_no_site() {
     let mut site = Site::new(MEAN_OF_X);
     for (seconds, accepted, rejected) in [(1, 0, 500), (3, 0, 0), (12, 100, 0), (20, 60, 40)] {
