@@ -17,3 +17,4 @@ That also mends two leads. A guess now stays a guess through a restart, where th
 **Cost.** Old segments stay longer while a site guesses, and batches wait while the log is rewritten. The tick in a batch's first answer is not the one that it counts in.
 
 **What is left.** Once the guess's first batch is due to leave the log, which takes 15 minutes by default, at `--max-log-size`, on a full disk or across a reboot, the batches stay where they are, and the first attempt's behaviour holds. `a_guess_that_outlasts_the_retention_lets_old_batches_go_and_is_a_loss_if_it_was_behind` shows that.
+`batches_keep_their_distance_after_a_guess_that_can_no_longer_be_undone` shows the pile that is then left, and is expected to fail.

@@ -306,3 +306,15 @@ fn a_guess_that_a_coordinator_has_only_borrowed_can_still_be_undone() {
     correct(&mut site, -20_000);
     assert_eq!(site.window(), (vec![2, 8], None));
 }
+
+/// See journal/bugs/start-on-a-fast-clock-piles-records-into-one-tick.md.
+#[test]
+#[should_panic(expected = "they share a tick")]
+fn batches_keep_their_distance_after_a_guess_that_can_no_longer_be_undone() {
+    let (mut site, _) = site();
+    doubt(&site);
+    correct(&mut site, -60_000);
+    let first = site.take_x(1).tick;
+    site.pass(30_000);
+    assert_ne!(site.take_x(1).tick, first, "they share a tick");
+}
