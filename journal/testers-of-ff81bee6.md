@@ -122,7 +122,7 @@ None is traced, and none has a test. Most were seen at ff81bee6 or 93567dac, and
 | Absent sites | About 25 pages or resolutions were on the wrong side while a site was down. Those that were read lay near the limit, or had signed sums. A keyed sum of signed records once resolved at -965 and was truly 698, with two of its six sites down. As a site returns, a keyed rule can say `filling`, and drop its partial finding for 0.7 s |
 | Maintenance | Under heavy load, pages repeated in one run of three, in each of two trials of restarts. Beside a site that kept crashing on maintenance, a low total once paged after 124 s, against 29 s. Slow rules showed no resolution in six runs, probably because they had not fired |
 | Upgrades | Two runs had 12 false pages, 2 false resolutions and 2 second incidents, all during faults of sites. Which release led was not checked. The worst was a keyed sum that paged at 501 and was truly 27, with a site cut off as the leader died |
-| Clocks | A fleet that restarted with one site up, two hours ahead, still had a site missing 15 s after the other began. ff81bee6 did too. Once a site's wrong guess is put right, a repeated `Idempotency-Key` gets another `tick` than at first |
+| Clocks | A fleet that restarted with one site up, two hours ahead, still had a site missing 15 s after the other began. ff81bee6 did too, and [the fix](bugs/only-site-up-with-a-fast-clock-never-pages.md) was shown only on a new store. Once a site's wrong guess is put right, a repeated `Idempotency-Key` gets another `tick` than at first |
 | Load | At 10% loss, 8 of 1,003 changes were up to 1.6 s late. At 399 sites on shared cores, 4 were up to 1.4 s late. On shared cores, 210 sites gave four 503s with no fault of a coordinator, and 10 sites of 30,000 keys gave one, and a page after 3.4 s |
 | A lost store | If `--config` has no rules, there is a 503 and no ticket. After `store copy`, pages are doubled. An old page at a webhook was still open 6 s after its incident had paged under a new id |
 | Other operations | A coordinator that was paused through a restore listed the lost edits. Adding two sites from another fleet repeated a page. After 7 damages of a store, the leader did not answer a request. A newer list of revocations after an older one in the same file is ignored |
@@ -138,6 +138,6 @@ None is traced, and none has a test. Most were seen at ff81bee6 or 93567dac, and
 | The store | A coordinator could shun a peer's new process by a stale view, which two runs did not show. `store restore` adds tables before it removes any, so it may meet their bounds, and it may refuse a renamed column halfway |
 | Edits | An edit of `lease` changes the effective `forget_after`, and not the rule's fingerprint |
 | What is shown | The dashboard's trend ignores `partial_ticks`. Under a leader of ff81bee6, a new standby has none |
-| Input | The shared budget for decoding may fail `/readyz` under a load that ff81bee6 took. A killed container's unfinished piece may join the next one's first line. A field that is required by a test may go unmissed if the tested field vanishes too |
+| Input | A killed container's unfinished piece may join the next one's first line. A field that is required by a test may go unmissed if the tested field vanishes too |
 | `tail` | Two with the same host name and path are one source. An empty log under `copytruncate`, with an `olddir` that `tail` is not given, loses the lines of a stop, and reports that |
 | `scrape` | `--retire-on-stop` with a slow restart may page a `below` total. A page that only sometimes ends in a newline counts as cut short. A wiped site forgets a dead `scrape`. Two on different hosts replace each other if their exporters have the same address, other than loopback. A metric that first appears as an unrelated `_up` recovers loses its count. Records of weight 0 may dilute lateness, or lack another rule's required field |

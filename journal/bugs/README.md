@@ -28,7 +28,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After a restore, a key pages by a limit that had been loosened](restored-row-pages-falsely.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
-- [Stray malformed lines hold a page for as long as they come](stray-bad-lines-hold-a-page-for-ever.md)
 - [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
 
 ## Limits
