@@ -4,6 +4,7 @@ mod excuses;
 mod hand_overs;
 mod incidents;
 mod kinds;
+mod narrowed;
 mod overload;
 mod planted;
 mod rolling;
