@@ -20,6 +20,9 @@ At `b7264784` the first two were late again, and in `groups.py --seed 9040` a we
 CI has the plan `starved-leader-is-late-across-a-failover`, in which a message takes a coordinator 48 ms and the store stalls for 0.56 s. At 24 ms its keys are in time.
 It models the late alerts, and not the webhook's backlog.
 
+`every_key.py --overloads` stops all coordinators for nine tenths of the time, and [no longer excuses their pages](../judges-that-excuse-less.md). With `--seed 6301 --seconds 130` at `b7c889f2`, on a busy machine,
+a failure lacked its page at 19 of 754 looks, and a page had not resolved at 21. Those that it listed were all during such a spell. No page was false.
+
 **Since then.** One cause is now traced and mended: [a busy leader lost its majority](../storms.md), and so did each successor. These trials were not run again.
 
 The webhook's backlog in `groups.py --seed 9040` is a queue: its receiver takes a few hundred pages a second, and the run has over 64,000, of which 8,000 are sent anew after its cold start.

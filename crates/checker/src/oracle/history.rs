@@ -33,6 +33,13 @@ impl History {
         self.part_at(tick, &(0..u64::MAX))
     }
 
+    /// The last tick whose input added to any sum.
+    pub fn last_tick(&self) -> Option<u64> {
+        let totals = || self.totals.chunks(self.windows.len());
+        let mut steps = self.ticks.iter().zip(totals().zip(totals().skip(1)));
+        steps.rfind(|(_, (before, after))| before != after).map(|(tick, _)| *tick)
+    }
+
     /// Whether no input enters or leaves any window during some ticks.
     pub fn stands_still(&self, ticks: &Range<u64>) -> bool {
         let dims = self.windows.len();

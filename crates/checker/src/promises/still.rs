@@ -30,13 +30,15 @@ pub fn check(record: &Record, definitions: &[Definition], verdict: &mut Verdict)
     }
 }
 
-/// Whether the fleet kept its sites, they kept all that was sent to them, and the store kept its incidents.
+/// Whether the fleet kept its sites and its time, they kept all that was sent to them, and the store kept its incidents.
 fn keeps_its_input(record: &Record) -> bool {
     let loses = |kind: &FaultKind| {
         kind.changes_input()
             || matches!(kind, FaultKind::NewLog(_) | FaultKind::NotInFleet(_) | FaultKind::StoreRolledBack)
     };
-    record.refusals.is_empty() && !record.faults.iter().any(|fault| loses(&fault.kind))
+    record.refusals.is_empty()
+        && record.wrong_time.is_none()
+        && !record.faults.iter().any(|fault| loses(&fault.kind))
 }
 
 /// When a rule's pages must stay as they are, and the side of each of its alerts.
@@ -44,7 +46,12 @@ fn still_spell(record: &Record, definitions: &[&Definition]) -> Option<(Range<u6
     let name = &definitions[0].oracle.rule.name;
     let has_it = |config: usize| record.ledger.configs()[config].rules().iter().any(|it| it.name == *name);
     let mut last = Tick::at(record.from_ms).0;
-    definitions.iter().for_each(|it| it.oracle.arrivals(None, |tick, _| last = last.max(tick)));
+    for Definition { oracle, .. } in definitions {
+        match oracle.rule.is_keyed() {
+            true => oracle.arrivals(None, |tick, _| last = last.max(tick)),
+            false => last = last.max(oracle.history(None, 0)?.last_tick().unwrap_or(0)),
+        }
+    }
     let lease_ms = definitions.last()?.longest_lease_ms();
     let wait_ms = definitions.iter().map(|it| it.wait_ms()).max()?;
     // By then the last record's page is due, and the store has the sums that it went into.
