@@ -12,7 +12,7 @@ Each was taken out or narrowed, and then the first seeds and all 565 saved plans
 | A held incident's first page could come at any time | It is due within 3 s of the firing, unless the store or the majority was lost |
 | A silence of under a second could break a wait if the site was reported missing | Gone |
 | Any failure that met a holder's return could count as a relapse | Only if that holder was failing, and the value was across before the others took it there |
-| After most clocks were wrong, eight kinds of verdict were dropped to the end of the run | Only while the fleet's time moves, and for 3 s. The rest of the run is judged again, with every clock shifted to that time |
+| After most clocks were wrong, eight kinds of verdict were dropped to the end of the run | Only until 3 s after the fleet's time last moved. The rest of the run is judged again, with every clock shifted to that time |
 | With sampled keys, a rule could fire with no firing key, and never owed SAFE | Clients keep every change of every key, and the rule must agree with those. The keys outside the sample are still not judged themselves, since no oracle can hold them |
 | Any two losses of coordinators within 3 s excused 3 s | Only if one of them led then, or within those 3 s. Runs of real processes do not record who led, and keep the wider rule, which the guarantees list |
 | `every_key.py` owed no page while the coordinators were starved | Pages are owed then too, and one that is a lease late is reported as that |

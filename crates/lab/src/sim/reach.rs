@@ -182,6 +182,11 @@ impl World<'_> {
         }
     }
 
+    /// A fleet that has found the true time again is judged by that throughout.
+    pub fn forget_corrected_time(&mut self) {
+        self.outside.record.wrong_time.take_if(|it| it.ahead_ms.unsigned_abs() <= 2 * MAX_SKEW_MS);
+    }
+
     fn excuse_coordinators(&mut self, spans: Vec<Range<u64>>) {
         let fault = |span: Range<u64>| FaultSpan {
             from_ms: span.start,

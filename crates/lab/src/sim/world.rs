@@ -260,6 +260,7 @@ impl<'a> World<'a> {
         self.settle_losses();
         self.drop_slow_standbys();
         self.note_network();
+        self.forget_corrected_time();
     }
 
     fn handle(&mut self, event: Event) {

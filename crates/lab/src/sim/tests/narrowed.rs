@@ -5,7 +5,7 @@ use safezone_coordinator::json::State;
 use super::wrong_or_late::{add_fault, delay_alert_of, find, flood, keyed, sound};
 use super::*;
 use crate::promises::Severity::{Late, Wrong};
-use crate::promises::{FaultKind, Page, Promise, Sighting};
+use crate::promises::{FaultKind, Promise, Sighting};
 
 #[test]
 fn an_alert_is_owed_however_many_bystanders_are_in_doubt() {
@@ -40,12 +40,12 @@ fn two_losses_within_3_s_are_an_excuse_only_if_one_is_a_leaders() {
 #[test]
 fn a_false_page_is_wrong_although_the_whole_fleet_is_an_hour_ahead() {
     let nodes = (0..3).flat_map(|nth| [Target::Site(nth), Target::Standby(nth)]);
-    let episodes = nodes.map(|node| episode(0, 90_000, Fault::ClockStep(node, 3_600_000))).collect();
+    let episodes =
+        nodes.map(|node| episode(0, Episode::FOR_GOOD_MS, Fault::ClockStep(node, 3_600_000))).collect();
     let plan = Plan { episodes, boot_ms: 0, ..flood("") };
     assert!(sound(&plan).wrong_time.is_some());
     let page_sooner = |record: &mut Record| {
-        let pages = record.pages.as_mut().unwrap();
-        pages[0] = Page { at_ms: pages[0].at_ms - 15_000, ..pages[0].clone() };
+        record.pages.iter_mut().flatten().rfind(|page| page.is_firing).unwrap().at_ms -= 15_000;
     };
     find(&judge(World::new(&plan, None), page_sooner).verdict, Promise::NoFalsePage, Wrong);
 }
