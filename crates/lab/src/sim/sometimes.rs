@@ -222,15 +222,18 @@ impl Coverage {
 
     /// Fails if no run reached some state, although there were enough of them and the generator can draw it.
     pub fn check(&self, generator: &Generator) -> anyhow::Result<()> {
-        let is_drawn =
-            |state: &&Sometimes| !state.needs().iter().any(|feature| generator.without.contains(feature));
+        // Dense seeds have no window that is long enough to move in steps.
+        let left_out = generator.is_dense.then_some(Sometimes::SteppedWindowFires);
+        let is_drawn = |state: &&Sometimes| {
+            Some(**state) != left_out
+                && !state.needs().iter().any(|feature| generator.without.contains(feature))
+        };
         let mut missed =
             Sometimes::value_variants().iter().filter(is_drawn).filter(|state| self.count(**state) == 0);
         let is_of_one_kind = generator.is_large
             || generator.is_crowded
             || generator.is_never_whole
             || generator.is_rolling
-            || generator.is_dense
             || generator.is_still
             || generator.has_gaps
             || generator.has_wrong_clocks
