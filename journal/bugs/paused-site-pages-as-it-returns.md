@@ -1,9 +1,11 @@
 # A paused site pages as it returns
 
-**Open.** Found by a tester of the core's fixes, with the script `paused_site_pages_as_it_returns`. It is older than those fixes.
+**Open.** A tester of the core's fixes found it, with the script `paused_site_pages_as_it_returns`.
 
-**How it shows.** A site is paused for 25 s, and its shipper retries everything. As it returns, low totals page, and resolve a second later. An open page of that site can likewise resolve and repeat. It takes a rule with no `for`, and a pause that is much of the window. It showed in 3 runs of 3, and in neither of 2 with a kill and a restart.
+**How it shows.** A site is paused for longer than the window, and its shipper retries everything. As it returns, low totals with no `for` page, and resolve a second later. Its open page can likewise resolve and come again.
 
-**Cause, by reading.** Shippers get [a second to catch up](site-restart-pages-before-its-shipper-catches-up.md) only if their site has restarted.
+**Cause, by reading.** Shippers get their second to catch up only after a site's process has started.
 
-No fix has been tried, and no test shows it.
+**A fix to try.** Give it to any returning site whose sums are under its stand-in's. None has been tried.
+
+**Test.** `a_paused_site_pages_nobody_before_its_shippers_have_caught_up` is expected to fail.

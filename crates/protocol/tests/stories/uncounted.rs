@@ -4,7 +4,7 @@ use safezone_protocol::store::{Maintenance, Member};
 use safezone_protocol::{Caveat, Gap, Gaps, Status};
 
 use crate::absences::{set_totals, staged, totals};
-use crate::incidents::{assert_held_by, told};
+use crate::incidents::{assert_held_by, bring_back, told};
 use crate::stage::Stage;
 
 fn excuse(stage: &mut Stage) {
@@ -256,5 +256,23 @@ fn a_restart_puts_off_the_page_of_a_real_fall_for_only_a_lease() {
         set_totals(&mut stage, [60, 100, 100]);
         stage.run(3_000);
         assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+/// See journal/bugs/paused-site-pages-as-it-returns.md.
+#[test]
+#[should_panic(expected = "its return has paged")]
+fn a_paused_site_pages_nobody_before_its_shippers_have_caught_up() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config, [100; 3]);
+        stage.cut_off.insert((0, 0));
+        set_totals(&mut stage, [0, 100, 100]);
+        stage.run_to(60.0);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        bring_back(&mut stage, 0);
+        stage.run(700);
+        set_totals(&mut stage, [100; 3]);
+        stage.run(5_000);
+        assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
     }
 }
