@@ -17,6 +17,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
+- [A key whose limit is lowered is not paged while a site is missing](lowered-row-is-not-paged-beside-a-missing-site.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
 - [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
@@ -324,6 +325,7 @@ Where a fix left a case open, the known issues list that too.
 - [A store that lacked one row silenced every rule with a table](lost-row-silences-every-table.md)
 - [A lost store forgot to name an accepted loss](lost-store-forgets-to-name-an-accepted-loss.md)
 - [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
+- [A false page opens as a maintenance ends and its site returns](maintenance-ends-as-its-site-returns.md)
 - [A region that was away for maintenance kept its rule from being FIRING](maintenance-hides-rules-firing.md)
 - [A rule can be UNCERTAIN for a moment as a site on maintenance goes away](maintenance-is-briefly-uncertain.md)
 - [A maintenance runs by the leader's wall clock](maintenance-runs-by-the-leaders-wall-clock.md)
@@ -650,6 +652,7 @@ Where a fix left a case open, the known issues list that too.
 - [`watch` printed incidents that were over before it began](watch-replays-old-incidents.md)
 - [Correcting a webhook's password dropped the pages that waited for it](webhook-password-strands-page.md)
 - [A whole configuration with Windows' line ends was refused](whole-configuration-with-crlf-is-refused.md)
+- [A partial finding that is across has no page, just after a maintenance](withheld-page-outlasts-maintenance.md)
 - [A withheld page skips its `for`](withheld-page-skips-its-for.md)
 - [A total that was withheld was answered as not across](withheld-total-is-called-not-across.md)
 - [A lone coordinator on a wrong clock named a cut that was days ahead](wrong-clock-dates-a-cut-of-no-site.md)
