@@ -86,6 +86,7 @@ Older entries use the names that the code had then:
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [checker](checker.md) | Telling a wrong answer from a late one, and what is still excused |
 | [judges that excuse less](judges-that-excuse-less.md), [tests that went with rewrites](tests-that-went-with-rewrites.md) | The excuses that were taken out of the checker, and what covers the faults whose scripts no longer run |
+| [sweeps of every kind](sweeps-of-every-kind.md) | The latest fresh seeds, and each that failed |
 | [wrong seeds](wrong-seeds.md) | Sweeps, and the cause of each wrong seed |
 | [judging pages](judging-pages-by-incident.md), [an ordinary week](ordinary-week.md), [the redesigns from outside](outside-check-of-the-redesigns.md), [the ledger from outside](outside-check-of-the-ledger.md) | Incident by incident, in fleets that are never whole |
 | [saved plans](saved-plans.md) | Failures that outlive their seeds, the shrinker, and where a sweep's time goes |

@@ -9,3 +9,5 @@
 **Fix.** It went with the changes to withheld pages between `52c5fd7d` and `d254b763`.
 
 **Test.** The plan `maintenance-ends-as-its-site-returns` failed under 3 of 12 timings before those, and passes under 300 after them.
+
+[Some relatives](pages-still-open-or-end-on-still-data.md) are open.
