@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use safezone_coordinator::json::RuleStatus;
-use safezone_protocol::store::Request;
+use safezone_protocol::store::{Page, Request};
 use safezone_protocol::{AlertId, Change, Epoch, Incident, Phase, Status, Tick};
 use safezone_store::{LocalCopy, render};
 
@@ -18,7 +18,9 @@ pub fn assert_transaction(old: &LocalCopy, new: &LocalCopy) {
         let stored = || old.stored.alerts.get(&change.alert())?.incident;
         let mut sites = old.stored.fleet.sites.iter().chain(&new.stored.fleet.sites);
         let has_leave = sites.any(|it| it.maintenance_at(change.at_unix_ms.saturating_sub(3_000)).is_some());
-        assert_incident_goes_on(before.unwrap_or_else(stored), change, has_leave);
+        let was_kept =
+            || old.stored.alerts.get(&change.alert()).is_some_and(|it| matches!(it.page, Page::Kept { .. }));
+        assert_incident_goes_on(before.unwrap_or_else(stored), change, has_leave || was_kept());
     }
 }
 
@@ -40,10 +42,9 @@ pub fn assert_request(request: &Request) {
 
 /// An incident is numbered by the change that opens it, keeps its start, and is over when its alert is SAFE.
 /// Only a site's maintenance may keep it held beyond that.
-fn assert_incident_goes_on(before: Option<Incident>, change: &Change, has_leave: bool) {
+fn assert_incident_goes_on(before: Option<Incident>, change: &Change, may_be_kept: bool) {
     let (Some(now), alert) = (change.incident, change.alert()) else { return };
-    let is_held = |it: Incident| it.phase == Phase::Held;
-    let is_kept = is_held(now) && (before.is_some_and(is_held) || has_leave);
+    let is_kept = now.phase == Phase::Held && may_be_kept;
     assert!(now.is_numbered() && now.id <= change.epoch, "{alert} has an incident that no change opened");
     assert!(
         now.id < change.epoch || now.phase == Phase::Open,

@@ -373,10 +373,11 @@ fn a_customer_whose_only_site_dies_pages() {
         let mut stage = with_a_customer_of_one_site(wait);
         stage.run_to(70.0);
         stage.stop(0);
-        stage.cut_off.insert((0, 0));
         stage.run_to(185.0);
         assert_eq!(told(&stage), [""; 0], "{takes_over} {wait}");
         if takes_over {
+            // Otherwise the stage would link the dead site to the new leader.
+            stage.cut_off.insert((0, 0));
             stage.restore(stage.back_up());
         }
         stage.run_to(if wait.is_empty() { 220.0 } else { 240.0 });

@@ -182,14 +182,18 @@ proptest! {
         }
     }
 
-    /// A page is owed unless a low total would be enough with what the refusing sites have had before.
+    /// A page is owed unless a low total would be enough with what the refusing sites had in the lease before a refusal.
     #[test]
     fn refused_input_delays_no_status_and_only_a_page_that_it_explains(rule in rules(), spells in vec((loads(), any::<[bool; 3]>()), 1..20)) {
         let rule = Rule { wait: 0, ..rule };
         let mut stage = rule.stage();
-        let mut most = [900; 3];
+        let (mut past, mut before) = (vec![[900; 3]], [0; 3]);
         for (loads, refusing) in spells {
             let from = safezone_protocol::Tick::at(stage.first().1.wall_ms);
+            for site in (0..3).filter(|site| refusing[*site] && !stage.gaps[*site].is_growing()) {
+                before[site] = past.iter().rev().take(4).map(|loads| loads[site]).fold(before[site], i128::max);
+            }
+            past.push(loads);
             for (gaps, is_growing) in stage.gaps.iter_mut().zip(refusing).filter(|(gaps, now)| gaps.is_growing() != *now) {
                 let began = gaps.iter().map(|gap| gap.from).min().unwrap_or(from);
                 *gaps = Gaps::from_iter([Gap { cause: Caveat::InputBlocked, from: began, through: from, is_growing }]);
@@ -199,8 +203,7 @@ proptest! {
             let open = pages(&stage).last().is_some_and(|(_, change)| change.incident.unwrap().is_live());
             let status = stage.changes.iter().rfind(|it| it.group.is_empty()).map(|it| &it.status);
             prop_assert!(matches!(status, Some(safezone_protocol::Status::Firing(_))) || rule.excess(loads) <= 0);
-            most = [0, 1, 2].map(|site| most[site].max(loads[site]));
-            let filled = [0, 1, 2].map(|site| if stage.gaps[site].is_empty() { loads[site] } else { most[site] });
+            let filled = [0, 1, 2].map(|site| if stage.gaps[site].is_empty() { loads[site] } else { before[site].max(loads[site]) });
             prop_assert!(open || rule.excess(loads).min(rule.excess(filled)) <= 0);
         }
     }
