@@ -8,6 +8,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 ## Open
 
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
+- [The checker takes a page for its alert's state](checker-takes-a-page-for-its-alerts-state.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [A healthy customer pages because a full site has turned its records away](full-site-pages-a-healthy-customer.md)
@@ -22,6 +23,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
 - [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
 - [The only site that is up is not heard if its clock is slow](only-site-up-with-a-slow-clock-is-not-heard.md)
+- [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
 - [A paused site pages as it returns](paused-site-pages-as-it-returns.md)
 - [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)

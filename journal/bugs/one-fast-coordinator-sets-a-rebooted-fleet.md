@@ -10,6 +10,6 @@
 
 **What failed.** With the vote alone, the borrower still led 40 s ahead for two seconds, and stored findings at future ticks. Telling the site the borrower's own clock too made it go on asking for the time, which the plan `90121298` caught.
 
-**Tests.** `a_fast_coordinator_moves_no_other_that_hears_only_it` and `a_guess_that_a_coordinator_has_only_borrowed_can_still_be_undone`. The simulator's sites cannot undo a guess, so the second case still shows there.
+**Tests.** `a_fast_coordinator_moves_no_other_that_hears_only_it` and `a_guess_that_a_coordinator_has_only_borrowed_can_still_be_undone`. The simulator's sites cannot undo a guess, so the second case still shows there, as `one-fast-site-sets-a-restarted-coordinator`, from seed 18 of `--clocks`. That plan is not in this repository.
 
 **Cost.** None.
