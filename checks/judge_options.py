@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+import excused
 import options
 from alerts import group_of, open_incident, owed_pages, partial_is_across
 from judge import FINDS_OUT_MS, answered_polls, left_open, pages_follow_incidents, sightings, verdict, webhook_words
@@ -257,7 +258,8 @@ def incidents_follow_the_findings(record, truth):
         for event in alert.events:
             status = event["status"]
             if status["status"] != "UNCERTAIN" or partial_is_across(status):
-                yield verdict(event["at"], bool(open_incident(status)) == (status["status"] != "SAFE"), f"its incident does not fit {status}")
+                fits = bool(open_incident(status)) == (status["status"] != "SAFE")
+                yield verdict(event["at"], fits or excused.explain_the_page(alert, status), f"its incident does not fit {status}")
         for before, event, _, fires in owed_pages(alert.events):
             status = event["status"]
             if fires:

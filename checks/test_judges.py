@@ -5,6 +5,7 @@ import unittest
 from collections import defaultdict
 from types import SimpleNamespace
 
+import excused
 import judge
 import judge_options
 import options
@@ -35,6 +36,29 @@ def complaints(side, words):
         record["alertmanager_turn"].append({"at": at, "labels": labels, "fires": fires})
         record["page"].append({"at": at, "page": {"state": "firing" if fires else "resolved", "alert": {"labels": labels}}})
     return sum(1 for _, complaint in judge_options.each_group_and_partial_finding_is_paged(record, truth) if complaint)
+
+
+def is_explained(side, their_errors, cut=1050, has_leave=True):
+    """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s to 400 s."""
+    errors = {"a": 40 if side == "FIRING" else 0, "b": their_errors}
+    truth = SimpleNamespace(
+        option_rules={"errors"},
+        lease_ms=1000,
+        requests=lambda sites, _: dict.fromkeys(range(900, 2400), (100, sum(errors[it] for it in sites))),
+        outages=lambda _, start, end: [{"node": "b", "began": 100_000}] if 100_000 <= end and start <= 400_000 else [],
+        may_be_in_maintenance=lambda *_: has_leave,
+    )
+    alert = SimpleNamespace(name="errors", truth=truth, rule=options.Rule(), customer=None, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
+    return excused.explain_the_page(alert, {"status": side, "cut_tick": cut, "incident": {"phase": "held"}})
+
+
+class Maintenance(unittest.TestCase):
+    def test_a_page_parts_from_its_status_only_while_an_excused_sites_true_records_call_for_that(self):
+        for side, explaining, other in (("SAFE", 90, 10), ("FIRING", 0, 40)):
+            self.assertTrue(is_explained(side, explaining))
+            self.assertFalse(is_explained(side, other))
+            self.assertFalse(is_explained(side, explaining, has_leave=False))
+            self.assertFalse(is_explained(side, explaining, cut=2240))
 
 
 class Incidents(unittest.TestCase):

@@ -13,6 +13,6 @@
 | Attempt | False pages | What it broke |
 |---|---|---|
 | No partial finding until the site has counted the key, for at most a window or two minutes | 2 of 254 | `a_full_site_casts_doubt_only_on_the_keys_that_it_turned_away` and `a_key_that_a_full_site_once_turned_away_is_paged_for_silence` |
-| The same finding, with its page withheld in `Reading::uncounted` for at most a window and a lease, or two minutes. A total waited only if 16 records could take it back | 0 of 475 | The checker's `OnePage`, in 2 of 400 seeds, such as 197: pages were up to 2.6 s late |
+| [The same finding](full-site-pages-a-healthy-customer.patch), with its page withheld in `Reading::uncounted` for at most a window and a lease, or two minutes. A total waited only if 16 records could take it back | 0 of 475 | The checker's `OnePage`, in 2 of 400 seeds, such as 197: pages were up to 2.6 s late |
 
 **Not tried.** A site says nothing of a key until the records that it dropped have left the window. It could state what it has counted since, and how many it dropped, so that a page waits only if those could matter.
