@@ -1,10 +1,11 @@
 """When a page may part from its status: a status leaves out a site on maintenance at once, and a page only after two minutes."""
 
+from collections.abc import Iterator
 from typing import Any
 
 import options
 import workload
-from record import PROMISE_MS, TICK_MS
+from record import TICK_MS
 
 ABSENCE_MS = 120_000
 
@@ -19,22 +20,34 @@ def value_with(alert: Any, tick: int, excused: frozenset[str], their_tick: int) 
     return alert.rule.value_of(rest[0] + theirs[0], rest[1] + theirs[1])
 
 
-def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
-    """Whether sites that had only just left on maintenance truly kept a SAFE alert across, or a firing one from being so.
+def absences(alert: Any, status: dict[str, Any]) -> Iterator[tuple[int, list[dict[str, Any]]]]:
+    """The ticks at which excused sites can have held or withheld the page of this status, each with their outages.
 
-    From the last tick at which they did, the page has its rule's own deadline to follow the status.
+    From the last of those, the page has its rule's own deadline to follow the status.
     """
     truth, cut, is_held = alert.truth, status["cut_tick"], status["status"] == "SAFE"
     if is_held and status["incident"]["phase"] != "held":
-        return False
+        return
     for tick in range(cut, cut - alert.deadline_ms(fires=not is_held) // TICK_MS - 1, -1):
-        at = tick * TICK_MS
-        away = [it for it in truth.outages("site", at, at) if it["node"] in alert.sites and at <= it["began"] + ABSENCE_MS]
-        away = [it for it in away if truth.may_be_in_maintenance(it["node"], at, at)]
-        if not away:
-            continue
-        since_last_heard = range(int(min(it["began"] for it in away) - truth.lease_ms) // TICK_MS, tick + 1)
-        values = (value_with(alert, tick, frozenset(it["node"] for it in away), then) for then in since_last_heard)
-        if any(options.is_beyond(alert.rule, value, is_firing=is_held) == is_held for value in values):
+        start, end = tick * TICK_MS, (tick + 1) * TICK_MS
+        # A cut leaves out a site that went before it could answer.
+        away = truth.outages("site", start, status["changed_at_unix_ms"] if tick == cut else end)
+        away = [it for it in away if it["node"] in alert.sites and start <= it["began"] + ABSENCE_MS]
+        if away := [it for it in away if truth.may_be_in_maintenance(it["node"], it["began"], it["down"])]:
+            yield tick, away
+
+
+def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
+    """Whether at such a tick the value was on the page's side with those sites, and on the other side without them."""
+    is_held = status["status"] == "SAFE"
+
+    def suits_the_page(value: Any) -> bool:
+        return bool(options.is_beyond(alert.rule, value, is_firing=is_held) == is_held)
+
+    for tick, away in absences(alert, status):
+        sites = frozenset(it["node"] for it in away)
+        first, last = min(it["began"] for it in away) - alert.truth.lease_ms, max(it["down"] for it in away)
+        values = (value_with(alert, tick, sites, then) for then in range(int(first) // TICK_MS, int(last) // TICK_MS + 1))
+        if not suits_the_page(alert.value(tick, alert.sites - sites)) and any(map(suits_the_page, values)):
             return True
     return False

@@ -45,11 +45,12 @@ def is_explained(side, their_errors, cut=1050, has_leave=True):
         option_rules={"errors"},
         lease_ms=1000,
         requests=lambda sites, _: dict.fromkeys(range(900, 2400), (100, sum(errors[it] for it in sites))),
-        outages=lambda _, start, end: [{"node": "b", "began": 100_000}] if 100_000 <= end and start <= 400_000 else [],
+        outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000}] if 100_000 <= end and start <= 400_000 else [],
         may_be_in_maintenance=lambda *_: has_leave,
     )
     alert = SimpleNamespace(name="errors", truth=truth, rule=options.Rule(), customer=None, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
-    return excused.explain_the_page(alert, {"status": side, "cut_tick": cut, "incident": {"phase": "held"}})
+    alert.value = lambda *_: errors["a"] / 100
+    return excused.explain_the_page(alert, {"status": side, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held"}})
 
 
 class Maintenance(unittest.TestCase):

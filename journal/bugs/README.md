@@ -7,6 +7,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
+- [An excused site holds a page that its records do not call for](excused-bystander-holds-a-page.md)
+- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
 - [The checker takes a page for its alert's state](checker-takes-a-page-for-its-alerts-state.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
@@ -517,7 +519,6 @@ Where a fix left a case open, the known issues list that too.
 - [A typo in `sites` resolved every page of a rule by region](selector-typo-resolves-regions.md)
 - [Fleets that shared an Alertmanager hid each other's death](shared-alertmanager-hides-dead-fleet.md)
 - [A shipper with digests that began its numbers again got 409 for ever](shipper-that-numbers-anew-gets-409-for-ever.md)
-- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A short absence restarts a silent key's wait](short-absence-restarts-the-wait-of-a-silent-key.md)
 - [Alertmanager never hears of an incident that ends before it is sent](short-incident-misses-alertmanager.md)
 - [After an edit of labels, the dashboard's silence missed the open page](silence-misses-page-after-label-edit.md)

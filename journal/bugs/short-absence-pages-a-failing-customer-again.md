@@ -1,6 +1,6 @@
 # A short absence pages a failing customer again
 
-**Fixed.** The outside review of ff81bee6 found it, with the script `short_absence_pages_a_failing_customer_again`.
+**Open,** in part: after the fix below, the script's last run paged 1 of 879 such customers again. That is not traced. The outside review of ff81bee6 found it, with the script `short_absence_pages_a_failing_customer_again`.
 
 **How it showed.** A third of the sites paused for 8 s, and 2 to 4% of the failing customers got a second page.
 
