@@ -2,7 +2,7 @@
 
 **Open.** Found by `checks/promises.py --short`. It came with [the fix for restarts on maintenance](restart-on-maintenance-resolves-and-pages-again.md).
 
-**How it shows.** While a site is away on maintenance, a recovered key's page stays open although the value is back with that site's last records too. Once a page at its limit was withheld likewise. That lasts for two minutes and the rule's own wait at most. It showed in 4 of 14 runs that shared one machine.
+**How it shows.** While a site is away on maintenance, a recovered key's page stays open although the value is back with that site's last records too. That lasts for two minutes and the rule's own wait at most. It showed in 3 of 14 runs that shared one machine.
 
 **Cause.** It is not traced. By reading, the leader has no sums of that site for such a key, or only old ones, and so waits for it.
 
