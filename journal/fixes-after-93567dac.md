@@ -9,7 +9,7 @@ These were aimed at the wrong answers that [the first fixes](first-fixes-after-f
 | The 209 outside reproductions | 144 at 3b133147, and 65 at 241f0b61, among them all on absent sites and on input | 207 closed |
 | `short_absence_pages_a_failing_customer_again` | 241f0b61 | **Open:** 1 of 879 customers that were across throughout got a second page. It is not traced |
 | `firing_flood_loses_other_pages` | Both, on busy cores | **Open** in 4 of 4 runs of a test build: other rules' pages were not all among a webhook's first 1,000. A test build from before these fixes failed 1 of 2, and release builds from before and during them passed 4 of 4. It is not traced |
-| `checks/promises.py --short`, 23 runs, up to 14 at once | 241f0b61 | It showed [a page that an excused site holds](bugs/excused-bystander-holds-a-page.md). In one run, 0.7 s after a site returned on an old disk, a partial cut named its old log and no batch, and an incident ended on that. It is not traced |
+| `checks/promises.py --short`, 23 runs, up to 14 at once | 241f0b61 | It showed [a page that an excused site holds](bugs/excused-bystander-holds-a-page.md). In one run, 0.7 s after a site returned on an old disk, a partial cut named its old log and no batch, and an incident ended on that. [It has since been traced](bugs/old-disk-answers-for-a-tick-before-its-start.md) |
 
 ## What they cost
 

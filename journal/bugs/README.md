@@ -364,6 +364,7 @@ Where a fix left a case open, the known issues list that too.
 - [The repeat of an edit that changed nothing undoes another's edit](no-op-edit-undoes-another.md)
 - [With no rules, a new leader is never ready](no-rules-no-lease.md)
 - [A node without a list of tokens did not start](node-without-token-hashes-does-not-start.md)
+- [An old disk answered for a tick from before its start](old-disk-answers-for-a-tick-before-its-start.md)
 - [A group that an edit had ended stayed on show as SAFE](old-group-stays-safe.md)
 - [Sites of an earlier release follow a store that has lost edits](old-sites-follow-an-old-store.md)
 - [Sites of an earlier release took old rules from a backup of their own term](old-sites-lose-rules-in-their-own-term.md)

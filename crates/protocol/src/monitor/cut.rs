@@ -113,7 +113,10 @@ pub(super) fn source_of<'a>(
     let is_left_out = |site: &SiteId| inputs.binary_search_by_key(site, |inputs| inputs.site).is_err();
     // A site that is filling has sent zeros in place of its sums, which is worse than any other caveat. Next comes a
     // window that is known only in part, since that decides whether a total may page.
-    let caveats = inputs.iter().zip(caveats).filter_map(|(inputs, caveat)| Some((inputs.site, caveat?)));
+    let caveats = inputs.iter().zip(caveats).filter_map(|(inputs, caveat)| {
+        let lacks_sums = scope.may_be_of_an_old_copy(inputs, tick);
+        Some((inputs.site, if lacks_sums { &Caveat::Filling } else { caveat? }))
+    });
     let worst = caveats.min_by_key(|(_, caveat)| match caveat {
         Caveat::Filling => 0,
         Caveat::LacksField(_) => 1,

@@ -7,7 +7,7 @@ use safezone_rules::Rule;
 use crate::lineage::FleetLoss;
 use crate::message::RuleIndex;
 use crate::timing::LATE_SPAN_TICKS;
-use crate::{Caveat, Edition, Gap, GapKind, Gaps, Lineage, Reason, SiteId, Tick};
+use crate::{Caveat, Edition, Gap, GapKind, Gaps, Inputs, Lineage, LogId, Reason, SiteId, Tick};
 
 /// The doubts about one set of sites, gathered once for all the rules over that set.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -32,6 +32,8 @@ pub(crate) struct Doubts {
     gaps: BTreeMap<RuleIndex, BTreeMap<SiteId, Gaps>>,
     /// The last tick of the input that each present site was found to have lost. It may not know that yet.
     losses: Vec<(SiteId, Tick)>,
+    /// The logs that have been put back to an older copy, and when that copy was started.
+    pub(super) replaced_logs: BTreeMap<SiteId, (LogId, Tick)>,
 }
 
 impl Doubts {
@@ -73,6 +75,12 @@ impl Doubts {
     /// The last tick of the input that a present site was found to have lost.
     pub fn lost_through(&self, site: SiteId) -> Option<Tick> {
         self.losses.iter().find(|(it, _)| *it == site).map(|(_, through)| *through)
+    }
+
+    /// Whether these inputs of a cut at `tick` may come from an older copy of the log that they name. The log had other
+    /// batches at that tick, so the cut would be untrue.
+    pub fn may_be_of_an_old_copy(&self, inputs: &Inputs, tick: Tick) -> bool {
+        self.replaced_logs.get(&inputs.site).is_some_and(|(log, since)| *log == inputs.log && tick < *since)
     }
 
     /// All that is wrong with the sites for a rule, whichever comes first.

@@ -13,13 +13,15 @@ pub(super) struct LogIntegrity {
     mark: Option<HighWaterMark>,
     /// A log that is shorter than its mark, and must be given a new id.
     rolled_back: Option<LogId>,
+    /// The last such log, even once it has its new id, and the tick before which its batches were those of the lost disk.
+    pub replaced: Option<(LogId, Tick)>,
     /// An operator has given up the input that was lost up to this tick.
     pub accepted_through: Option<Tick>,
 }
 
 impl LogIntegrity {
     pub fn new(mark: Option<HighWaterMark>) -> Self {
-        Self { mark, rolled_back: None, accepted_through: None }
+        Self { mark, ..Self::default() }
     }
 
     pub fn mark(&self) -> Option<HighWaterMark> {
@@ -61,6 +63,9 @@ impl LogIntegrity {
             lost_through = lost_through.max(Some(tick));
         }
         self.rolled_back = rolled_back.then_some(log);
+        if rolled_back {
+            self.replaced = Some((log, process.boot_tick.min(through + 1)));
+        }
         // A rolled-back log keeps its old mark until it is renamed, so that the next leader sees the same.
         let advances = !rolled_back && (log != known.log || through > known.tick);
         let mark = HighWaterMark { lost_through, ..if advances { fresh } else { known } };

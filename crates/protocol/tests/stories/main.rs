@@ -28,6 +28,7 @@ mod lost_store;
 mod mass_changes;
 mod message_sizes;
 mod mirrors;
+mod old_disks;
 mod old_keys;
 mod outages;
 mod pages;
