@@ -7,7 +7,7 @@ use super::container::{Envelope, Pieces};
 use super::kind::Kind;
 use super::reading::{Reader, Unread};
 use super::template::{Escape, Template};
-use super::{LogFormat, content, is_json, lines};
+use super::{LogFormat, content, is_json, lines, named};
 use crate::paths::Place;
 use crate::records::Row;
 use crate::texts::Dictionaries;
@@ -93,10 +93,9 @@ impl LineReader<'_> {
         let Some(template) = self.template.filter(|it| it.escape == Escape::None || !is_json(line)) else {
             return self.json.take_line(line, number).map(drop);
         };
-        let is_cut = template.cuts_requests && memchr::memchr_iter(b'"', line).count() == 1;
-        let closed = is_cut.then(|| [line, b" \""].concat());
+        let closed = template.cuts_requests.then(|| named::closed(line)).flatten();
         let line = closed.as_deref().unwrap_or(line);
-        match self.text.read(template, line) {
+        match self.text.read(template, line).and_then(|values| in_their_places(template, line, values)) {
             Ok(values) => {
                 self.row.reset(&self.json.inherited);
                 for &(place, source) in &self.fields {
@@ -123,6 +122,7 @@ impl Source {
         let (Self::Variable(variable) | Self::RequestPart { variable, .. }) = self;
         let mut value = &line[values[variable].clone()];
         if let Self::RequestPart { part, .. } = self {
+            value = value.trim_ascii_end();
             let (first, last) = (memchr::memchr(b' ', value)?, memchr::memrchr(b' ', value)?);
             value = [&value[..first], value.get(first + 1..last)?.trim_ascii(), &value[last + 1..]][part];
         }
@@ -134,6 +134,18 @@ impl Source {
             (_, Escape::None) => value.into(),
         })
     }
+}
+
+/// A dash among a user's words shows that the line has more fields before it, unless `$remote_logname` has its own dash.
+fn in_their_places<'a>(
+    template: &Template,
+    line: &[u8],
+    values: &'a [Range<usize>],
+) -> Result<&'a [Range<usize>], Unread> {
+    let value = |index: usize| &line[values[index].clone()];
+    let is_shifted =
+        |&user: &usize| value(user - 1) != b"-" && memchr::memmem::find(value(user), b" - ").is_some();
+    template.user.filter(is_shifted).map_or(Ok(values), |user| Err(Unread::NoReading(user)))
 }
 
 fn reason(unread: Unread, template: &Template) -> String {

@@ -16,7 +16,7 @@ pub(super) enum Kind {
     ThreeDigits,
     /// A date and a time of day, with their zone if one follows.
     Time,
-    /// `$remote_user` after `$remote_logname`. A dash among its words shows that the line has more fields before it.
+    /// `$remote_user` after `$remote_logname`. A dash as its first or last word shows that the line has more fields before it.
     User,
     /// A header or a part of one: any text that does not begin with a space.
     Header,
@@ -181,7 +181,7 @@ impl Kind {
             Self::ThreeDigits => value.len() == 3 && is_digits(value),
             Self::Upstreams(item) => upstreams::items(value).all(|value| item.fits(value)),
             Self::Time => reach > 0 && value.len() == reach,
-            Self::User => value == b"-" || value.split(|&byte| byte == b' ').all(|word| word != b"-"),
+            Self::User => !value.starts_with(b"- ") && !value.ends_with(b" -"),
             Self::Header => !value.starts_with(b" "),
             Self::Text | Self::Path | Self::Own => true,
         }

@@ -19,6 +19,16 @@ pub(super) fn cuts_requests(format: &str) -> bool {
     format.ends_with(HAPROXY)
 }
 
+/// A line that HAProxy has cut short in its captured headers or its request, with dashes for what it lacks.
+pub(super) fn closed(line: &[u8]) -> Option<Vec<u8>> {
+    let end: &[u8] = match memchr::memchr_iter(b'"', line).count() {
+        0 if line.contains(&b'{') => br#" "- - -""#,
+        1 => br#" -""#,
+        _ => return None,
+    };
+    Some([line, end].concat())
+}
+
 pub(super) fn format(name: &str) -> Option<String> {
     Some(match name {
         "common" => COMMON.into(),

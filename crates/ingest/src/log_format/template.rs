@@ -18,8 +18,10 @@ pub(super) struct Template {
     pub time: Option<usize>,
     /// `$request`, whose parts are given too.
     pub request: Option<usize>,
-    /// Whether the server cuts a long line short inside that, which is its last variable and holds no quote.
+    /// Whether the server cuts a long line short in or just before that, which is its last variable and holds no quote.
     pub cuts_requests: bool,
+    /// The variable of [`Kind::User`].
+    pub user: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +91,7 @@ impl Template {
             time: TIMES.into_iter().find_map(find),
             request: find("request"),
             cuts_requests: false,
+            user: variables.iter().position(|variable| variable.kind == Kind::User),
             prefix,
             variables,
             escape,

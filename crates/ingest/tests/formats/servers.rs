@@ -97,3 +97,43 @@ fn a_servers_own_json_does_not_pass_for_an_empty_otlp_request() {
     assert!(decode(r#"{"status": 502}"#).unwrap_err().to_string().contains("/v1/records"));
     assert!(decode("{}").is_ok() && decode(r#"{"resourceLogs": []}"#).is_ok());
 }
+
+#[test]
+fn a_line_that_haproxy_cut_short_in_its_captured_headers_counts() {
+    for (format, log) in [("haproxy", sample("haproxy")), ("haproxy_raw", sample("haproxy-raw"))] {
+        let whole = log.lines().find(|line| line.contains(" 503 ")).unwrap();
+        let cut_at = |text: &str| format!("{}\n", whole.split_once(text).unwrap().0);
+        assert_eq!(column(format, &cut_at("|curl"), "status"), (vec!["503".into()], 0));
+        assert_eq!(column(format, &cut_at(" {"), "status"), (vec![], 1));
+    }
+}
+
+fn common_line(start: &str, request: &str) -> String {
+    format!("{start} [08/Jan/2027:09:02:13 +0000] \"{request}\" 503 0\n")
+}
+
+#[test]
+fn a_user_may_have_a_dash_in_its_name_but_a_line_with_more_fields_is_rejected() {
+    let users = |start| column("common", &common_line(start, "GET /a HTTP/1.1"), "remote_user");
+    assert_eq!(users("192.0.2.1 - Acme - Prod"), (vec!["Acme - Prod".into()], 0));
+    for start in
+        ["shop 192.0.2.1 - bob", "shop - 192.0.2.1 - -", "shop edge 192.0.2.1 - bob", "192.0.2.1 - - bob"]
+    {
+        assert_eq!(users(start), (vec![], 1), "{start}");
+    }
+}
+
+#[test]
+fn spaces_after_a_request_are_in_none_of_its_parts() {
+    let line = common_line("192.0.2.1 - -", "GET /a HTTP/1.1  ");
+    assert_eq!(column("common", &line, "request_uri").0, ["/a"]);
+    assert_eq!(column("common", &line, "server_protocol").0, ["HTTP/1.1"]);
+}
+
+#[test]
+#[should_panic(expected = "the line is rejected")]
+fn a_protocol_that_ends_in_spaces_is_read() {
+    let format = r#"$remote_addr [$time_local] "$server_protocol" $status"#;
+    let (_, rejected) = column(format, &common_line("192.0.2.1", "HTTP/1.1  "), "status");
+    assert_eq!(rejected, 0, "the line is rejected");
+}
