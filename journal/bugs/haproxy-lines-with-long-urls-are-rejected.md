@@ -12,5 +12,10 @@
 
 **Cost.** One more scan of each such line.
 
-The tester also saw nginx's `combined` reject the user `Acme - Prod`, and `$server_protocol` reject a request that ends in spaces. Those stay rejected, and are counted: each looks like a line with more fields than its format.
-A tester of the fixes saw that a line which is cut inside its captured headers is still rejected too.
+The tester also saw nginx's `combined` reject the user `Acme - Prod`, and `$server_protocol` reject a request that ends in spaces.
+A tester of the fixes saw that a line which is cut inside its captured headers was rejected too.
+
+Such a line now counts, and so does such a user if `$remote_logname` is a dash. Spaces after `$request` are in none of its parts. The tests are `a_line_that_haproxy_cut_short_in_its_captured_headers_counts`,
+`a_user_may_have_a_dash_in_its_name_but_a_line_with_more_fields_is_rejected` and `spaces_after_a_request_are_in_none_of_its_parts`.
+
+**What is left.** A user whose first or last word is a dash looks like a line with more fields. Letting `$server_protocol` end in spaces would give a line with an empty next value two readings: `a_protocol_that_ends_in_spaces_is_read` is expected to fail.

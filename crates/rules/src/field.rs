@@ -123,6 +123,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// How many of its records stand for anything. One of the weight 0 only names a series.
+    pub fn input(&self) -> usize {
+        self.records - self.weights.iter().filter(|&&weight| weight == 0).count()
+    }
+
     /// Stands for a missing, null or empty field.
     pub const ABSENT: i64 = i64::MIN;
 

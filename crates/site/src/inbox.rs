@@ -22,6 +22,8 @@ pub struct Submission {
     /// The rules that `columns` and `pane` were made for.
     pub rules: Arc<RuleSet>,
     pub accepted: u32,
+    /// How many of those have a weight.
+    pub input: u32,
     pub flaws: FlawCounts,
     pub columns: Vec<u8>,
     pub pane: Pane,

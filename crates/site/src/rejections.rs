@@ -8,7 +8,7 @@ use safezone_protocol::timing::LATE_SPAN_TICKS;
 use safezone_protocol::{Caveat, Gap, RecentInput, TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::window::{LASTING_TICKS, RECOVERED_PERCENT};
+use crate::window::{LASTING_TICKS, RECOVERED_PERCENT, rivals};
 
 /// Fewer rejected records than this are strays.
 const MIN_RECORDS: u64 = 30;
@@ -61,10 +61,8 @@ impl Spell {
         self.through.since(self.from) >= LASTING_TICKS
     }
 
-    /// Whether its records came at least half as fast as so many good ones of the last 10 s. Otherwise they are strays
-    /// between another shipper's batches.
     fn rivals(&self, good: u64) -> bool {
-        2 * self.records * LATE_SPAN_TICKS >= good * self.through.since(self.from).max(LASTING_TICKS)
+        rivals(self.records, self.through.since(self.from), good)
     }
 
     fn gap(self, is_growing: bool) -> Gap {

@@ -109,10 +109,12 @@ fn gap(from: Tick, through: Tick) -> Gap {
     Gap { cause: Caveat::SourceDown, from, through, is_growing: false }
 }
 
-/// The host and the exporter in a `scrape`'s default name, which is `HOST EXPORTER:PORT DIGEST`.
+/// The exporter in a `scrape`'s default name, which is `HOST EXPORTER:PORT DIGEST`, with the host if it is on loopback.
 fn origin(name: &str) -> Option<&str> {
     let (origin, digest) = name.rsplit_once(' ')?;
-    let (_, port) = origin.split_once(' ')?.1.rsplit_once(':')?;
+    let (_, exporter) = origin.split_once(' ')?;
+    let (host, port) = exporter.rsplit_once(':')?;
+    let origin = if crate::scrape::is_own(host) { origin } else { exporter };
     (port.parse::<u16>().is_ok() && u64::from_str_radix(digest, 16).is_ok()).then_some(origin)
 }
 
@@ -217,6 +219,13 @@ impl Sources {
         since.filter(|_| is_up && (is_backlog || age_ms.is_none())).map(|since| gap(since, tick))
     }
 
+    /// Notes a source that has sent its backlog, of which the site could count only what was not before `oldest`.
+    pub fn hear_caught_up(&mut self, tick: Tick, notice: Notice, oldest: Tick) -> Option<Gap> {
+        let was_away = self.by_name.get(&notice.source).is_none_or(|it| it.state != State::Up);
+        let away = self.hear(tick, notice, None, false)?;
+        (was_away && away.from < oldest).then(|| gap(away.from, oldest))
+    }
+
     /// The gaps of the sources that lack input at `tick`.
     pub fn gaps(&mut self, tick: Tick) -> Gaps {
         let mut gaps = Gaps::default();
@@ -315,13 +324,15 @@ mod tests {
     }
 
     #[test]
-    fn a_new_scraper_replaces_only_a_stopped_one_of_its_host_and_exporter() {
+    fn a_new_scraper_replaces_only_a_stopped_one_of_its_exporter() {
+        assert_ne!(origin("edge localhost:80 a1"), origin("other localhost:80 a1"));
         let named = |name: &str, state| Notice { source: name.into(), ..notice(state) };
         for (state, next, is_replaced) in [
             (State::Stopping, "edge web:80 c3", true),
             (State::Stopping, "edge web:80 b2", false),
             (State::Stopping, "edge web:81 c3", false),
-            (State::Stopping, "other web:80 c3", false),
+            (State::Stopping, "other web:80 c3", true),
+            (State::Down, "other web:80 c3", false),
             (State::Up, "edge web:80 c3", false),
             (State::Down, "edge web:80 c3", false),
         ] {
@@ -372,5 +383,29 @@ mod tests {
         sources.hear(Tick(105), notice(State::Stopping), Some(500), false);
         assert_eq!(gap_at(&mut sources, 400), Some((100, false)));
         assert_eq!(sources.hear(Tick(500), notice(State::Up), None, false), Some(gap(Tick(100), Tick(500))));
+    }
+
+    #[test]
+    fn a_source_that_has_caught_up_leaves_a_gap_where_its_backlog_was_too_old() {
+        for (oldest, left) in [(90, None), (450, Some(gap(Tick(100), Tick(450))))] {
+            let mut sources = up_at(100);
+            sources.hear(Tick(100), notice(State::Stopping), None, false);
+            assert_eq!(sources.hear_caught_up(Tick(550), notice(State::Up), Tick(oldest)), left);
+            assert_eq!(sources.hear_caught_up(Tick(565), notice(State::Up), Tick(555)), None);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the dead one is not missed")]
+    fn two_shippers_of_one_name_are_each_waited_for() {
+        let clone = |state: &str| Notice { reads: Some(state.into()), ..notice(State::Up) };
+        let mut sources = Sources::default();
+        sources.hear(Tick(100), clone("one"), None, false);
+        sources.hear(Tick(100), clone("other"), None, false);
+        let is_missed = |tick| {
+            sources.hear(Tick(tick), clone("one"), None, false);
+            gap_at(&mut sources, tick).is_some()
+        };
+        assert!((110..500).step_by(10).any(is_missed), "the dead one is not missed");
     }
 }

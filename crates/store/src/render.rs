@@ -249,7 +249,7 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
             format!("{} has been unable to take records, or to read most of them", name(site))
         }
         Reason::Incomplete(site, Caveat::SourceDown) => {
-            format!("an exporter that {} scrapes is down, or its scraper is", name(site))
+            format!("a tail, a scrape or an exporter that feeds {} is down", name(site))
         }
         Reason::NoSites => "no site has the labels that its `sites` and `by` ask for".into(),
         Reason::NoTable => {

@@ -93,3 +93,13 @@ async fn a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total() {
     };
     tokio::try_join!(try_with("", RULE), try_with("'c'", "/v1/rules/r/group?c=a")).unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_of_no_weight_are_no_input() -> Result<()> {
+    let cluster = start("above = 1e6").await?;
+    let post = cluster.http().post(format!("{}/v1/records?weight_field=w", cluster.url(SITE)));
+    post.body("{\"w\": 0}\n{\"w\": 0}\n{\"w\": 7}\n").send().await?.error_for_status()?;
+    let metrics = cluster.http().get(format!("{}/metrics", cluster.url(SITE))).send().await?.text().await?;
+    assert!(metrics.lines().any(|line| line.ends_with("records_accepted_total 1")), "{metrics}");
+    Ok(())
+}

@@ -12,8 +12,9 @@ use crate::lock;
 
 /// Requests choose their weight fields, so only this many of their decoders are kept.
 const MAX_WEIGHTED: usize = 16;
-/// A shipper that has not asked for a check of ages may gather its batches for this long.
-const GATHERING_MS: u64 = 60_000;
+/// Unless somebody has asked for a check of ages, a record this old is on time. It may be dated by the start of a request that
+/// timed out after five minutes, and then have waited a minute for its batch.
+const UNASKED_MS: u64 = 360_000;
 
 pub struct Decoders {
     pub rules: Arc<RuleSet>,
@@ -43,26 +44,34 @@ impl Decoders {
     /// Takes a batch's late records out. Without a `max_age`, those are the ones that are too old for every rule, and each
     /// rule judges the others by their ages. A lease is never too old, to allow for clocks and for times in whole seconds.
     pub fn drop_late(&self, decoded: &mut Decoded, clocks_unix_ms: [i64; 2], check_age: Option<bool>) {
-        let on_time_ms = match (self.rules.freshness(), check_age) {
-            (Some(written), _) => return decoded.drop_late(clocks_unix_ms, written.max_age_ms),
-            (None, Some(false)) => return,
-            (None, Some(true)) => self.rules.lease_ms(),
-            (None, None) if self.is_backlog(decoded, clocks_unix_ms) => self.unasked_ms(),
-            (None, None) => return,
+        if let Some(written) = self.rules.freshness() {
+            return decoded.drop_late(clocks_unix_ms, written.max_age_ms);
+        }
+        let old = if check_age.is_none() { self.count_old(decoded, clocks_unix_ms) } else { 0 };
+        // The first clock is the fleet's, which does not step.
+        let is_backlog =
+            lock(&self.backlog).includes(clocks_unix_ms[0].unsigned_abs(), old, decoded.batch.input());
+        let on_time_ms = match check_age {
+            Some(true) => self.rules.lease_ms(),
+            None if is_backlog => self.unasked_ms(),
+            _ => return,
         };
         decoded.note_ages(clocks_unix_ms, on_time_ms, TICK_MS);
         decoded.drop_late(clocks_unix_ms, self.max_age_ms.max(on_time_ms));
     }
 
     fn unasked_ms(&self) -> u64 {
-        self.rules.lease_ms().max(GATHERING_MS)
+        self.rules.lease_ms().max(UNASKED_MS)
     }
 
-    /// The first clock is the fleet's, which does not step.
-    fn is_backlog(&self, decoded: &Decoded, [fleet_ms, wall_ms]: [i64; 2]) -> bool {
+    /// The age beyond which no rule counts a record whose age is checked.
+    pub fn oldest_ms(&self) -> u64 {
+        self.rules.freshness().map_or(self.max_age_ms.max(self.rules.lease_ms()), |it| it.max_age_ms)
+    }
+
+    fn count_old(&self, decoded: &Decoded, [fleet_ms, wall_ms]: [i64; 2]) -> usize {
         let on_time_from_ms = fleet_ms.min(wall_ms).saturating_sub_unsigned(self.unasked_ms());
-        let old = decoded.times_unix_ms(fleet_ms).flatten().filter(|ms| *ms < on_time_from_ms).count();
-        lock(&self.backlog).includes(fleet_ms.unsigned_abs(), old, decoded.batch.records)
+        decoded.times_unix_ms(fleet_ms).flatten().filter(|ms| *ms < on_time_from_ms).count()
     }
 
     /// Makes a whole batch too old for the rules with a window that is shorter than this.
@@ -117,7 +126,7 @@ mod tests {
         let decoders = Decoders::new(rules.unwrap().into(), Limits::default());
         let unsure =
             ["1799999950", "0.25", "{}", r#""soon""#, r#""2020-01-01T00:00:00""#].map(|time| (time, 0));
-        for (time, late) in [("1799999900", 1), (r#""2020-01-01T00:00:00Z""#, 1)].into_iter().chain(unsure) {
+        for (time, late) in [("1799999600", 1), (r#""2020-01-01T00:00:00Z""#, 1)].into_iter().chain(unsure) {
             let body = format!("{{\"time\": {time}}}");
             let mut decoded = decoders
                 .get(false, None)
@@ -141,7 +150,7 @@ mod tests {
         let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()[1m]', above = 1 }]");
         let decoders = Decoders::new(rules.unwrap().into(), Limits::default());
         let lines = |age: u64, count| format!("{{\"time\": {}}}\n", 1_800_000_000 - age).repeat(count);
-        for (body, late) in [(lines(0, 7) + &lines(65, 3), 0), (lines(65, 1), 0), (lines(65, 50), 50)] {
+        for (body, late) in [(lines(0, 7) + &lines(365, 3), 0), (lines(365, 1), 0), (lines(365, 50), 50)] {
             let mut decoded = decoders
                 .get(false, None)
                 .decode(Format::Ndjson, Encoding::Identity, body.as_bytes())
@@ -149,5 +158,36 @@ mod tests {
             decoders.drop_late(&mut decoded, [1_800_000_000_000; 2], None);
             assert_eq!(decoded.flaws.late, late);
         }
+    }
+
+    fn late_of(decoders: &Decoders, age_s: u64, records: usize, check_age: Option<bool>) -> usize {
+        let body = format!("{{\"time\": {}}}\n", 1_800_000_000 - age_s).repeat(records);
+        let decoder = decoders.get(check_age == Some(true), None);
+        let mut decoded = decoder.decode(Format::Ndjson, Encoding::Identity, body.as_bytes()).unwrap();
+        decoders.drop_late(&mut decoded, [1_800_000_000_000; 2], check_age);
+        decoded.flaws.late
+    }
+
+    fn of_a_minute() -> Decoders {
+        let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()[1m]', above = 1 }]");
+        Decoders::new(rules.unwrap().into(), Limits::default())
+    }
+
+    #[test]
+    fn timeouts_that_are_dated_by_their_start_count_although_they_are_all_of_the_input() {
+        assert_eq!([65, 305].map(|age_s| late_of(&of_a_minute(), age_s, 50, None)), [0, 0]);
+    }
+
+    #[test]
+    fn old_records_are_no_backlog_beside_more_input_whose_ages_are_checked() {
+        let decoders = of_a_minute();
+        late_of(&decoders, 0, 100, Some(true));
+        assert_eq!(late_of(&decoders, 3_600, 50, None), 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "the backlog counts as new")]
+    fn a_backlog_of_a_few_minutes_is_late_although_nobody_has_asked_for_that() {
+        assert_eq!(late_of(&of_a_minute(), 180, 5_000, None), 5_000, "the backlog counts as new");
     }
 }

@@ -106,8 +106,8 @@ struct Options {
     /// With `body`, a request that has no `Idempotency-Key` takes the hash of its body as its key.
     #[param(inline)]
     key: Option<KeySource>,
-    /// If the rule file has no `max_age`, a rule leaves a record out if its `time` is certainly older than the rule's shortest window and a minute.
-    /// With `true`, times without a zone count too, and a lease replaces the minute. With `false`, no record is late.
+    /// If the rule file has no `max_age`, a rule leaves a record out if its `time` is certainly older than the rule's shortest window and six minutes, as most input then is.
+    /// With `true`, times without a zone count too, and a lease replaces those minutes. With `false`, no record is late.
     check_age: Option<bool>,
     /// How the lines of a `text/x-log` body are laid out, as in `safezone tail --log-format`.
     log_format: Option<String>,
@@ -319,7 +319,7 @@ impl Api {
         let pane =
             pane.ok_or_else(|| undecodable(DecodeError::TooLarge { limit, unit: "bytes of sums by key" }))?;
         let (accepted, columns) = (count(batch.records), columns::pack(&batch));
-        let excess_weight = rules.excess_weight(&batch);
+        let (input, excess_weight) = (count(batch.input()), rules.excess_weight(&batch));
         drop((batch, charge));
         // A compressed body can be smaller than its columns and sums.
         let (bytes, limit) = (columns.len() + pane.keyed_bytes(), self.room.most_for_one());
@@ -339,6 +339,7 @@ impl Api {
                 .map(|age_ms| Tick::at(now.unix_ms.saturating_sub(age_ms))),
             rules,
             accepted,
+            input,
             flaws: FlawCounts { rejected: count(rejected), late: count(late), unreadable: count(unreadable) },
             columns,
             pane: pane.with_late(count(late)),

@@ -27,14 +27,17 @@ pub(super) async fn list(State(api): State<Arc<Api>>) -> Json<BTreeMap<String, s
     Json(sources.states())
 }
 
-/// Says how a source is, with no batch. It is for a shipper that loses no input while it is away, so its return leaves no gap.
+/// Says how a source is, with no batch. It is for a shipper that keeps its input while it is away, so its return leaves a gap only where that is too old.
 #[utoipa::path(put, path = "/v1/sources", operation_id = "hear_source", params(Notice),
     responses((status = 204, description = "It is waited for")),
 )]
 pub(super) async fn heartbeat(State(api): State<Arc<Api>>, uri: Uri) -> Result<StatusCode, ApiError> {
     let source = api.source_of(&uri)?.ok_or_else(|| ApiError::bad_request("name it with ?source=NAME"))?;
     let tick = api.now().tick();
-    lock(&api.shared.intake).sources.hear(tick, source.notice, None, false);
+    let oldest = tick - api.decoders().oldest_ms() / TICK_MS;
+    let mut intake = lock(&api.shared.intake);
+    let missed = intake.sources.hear_caught_up(tick, source.notice, oldest);
+    intake.gaps.extend(missed);
     Ok(StatusCode::NO_CONTENT)
 }
 

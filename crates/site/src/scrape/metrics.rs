@@ -69,6 +69,10 @@ impl Metrics {
         mut send: impl FnMut(Option<Instant>, Record),
     ) -> bool {
         let (Page { metrics: mut page, failures }, last_read) = (page, self.last_read());
+        // An exporter that has failed may still declare what it cannot read.
+        page.retain(|name, it| {
+            !it.is_empty() || failures <= self.known.get(name).map_or(0, |it| it.failures)
+        });
         let names_all =
             self.naming_interval.is_some_and(|it| self.named.is_none_or(|named| now >= named + it));
         self.named = if names_all { Some(now) } else { self.named };
@@ -88,16 +92,17 @@ impl Metrics {
                 (metric.read, metric.is_idle) = (now, true);
             }
         }
-        let was_hidden = self.failures.replace(failures).is_none_or(|earlier| failures < earlier);
+        let earlier_failures = self.failures.replace(failures);
+        let was_hidden = earlier_failures.is_none_or(|earlier| failures < earlier);
         let mut is_unsure = false;
         for (name, readings) in page {
             let count: f64 = readings.values().map(|reading| reading.count).sum();
             let is_new = !was_hidden && count <= LONG_PAST * gained.max(1) as f64;
-            if !was_hidden && !is_new {
+            if earlier_failures.is_some() && !is_new {
                 tracing::warn!(
                     metric = name,
                     count,
-                    "a metric has appeared with what seems a long past, and counts from here"
+                    "a metric has appeared with what seems its past, and counts from here"
                 );
                 is_unsure = true;
             }

@@ -25,6 +25,7 @@ use self::exposition::Labels;
 pub use self::exposition::{Page, read};
 pub use self::increases::Record;
 pub use self::metrics::Metrics;
+pub(crate) use self::target::is_own;
 use crate::Answer;
 use crate::sources::{MAX_NAME_BYTES, MAX_READS, Notice, State, host_name};
 use crate::tail::{Batch, Delivery, FAREWELL, deliver, report_gap, retire};
@@ -132,9 +133,8 @@ impl<'a> Scraper<'a> {
             format!("{own_name} {host}:{port} {digest:x}")
         });
         ensure!(source.len() <= MAX_NAME_BYTES, "give a --name of up to {MAX_NAME_BYTES} bytes");
-        let places = [Some(instance.clone()), target::loopback(host, port)];
-        let series =
-            places.iter().flatten().flat_map(|place| metrics.iter().map(move |metric| (place, metric)));
+        let places = target::places(host, port, &own_name);
+        let series = places.iter().flat_map(|place| metrics.iter().map(move |metric| (place, metric)));
         let page = (target.path(), target.query());
         let reads =
             Vec::from_iter(series.map(|it| format!("{:x}", xxh3_64(format!("{it:?} {page:?}").as_bytes()))));

@@ -11,13 +11,23 @@ pub fn instance(host: &str, port: u16, own_name: &str) -> String {
     format!("{}:{port}", if is_own(host) { own_name } else { host })
 }
 
-/// Stands for a port on this very loopback interface, whatever the host is called, until the machine boots again.
-pub fn loopback(host: &str, port: u16) -> Option<String> {
-    let boot = boot_id().filter(|_| is_own(host))?;
-    Some(format!("{boot} {} {port}", fs::read_link("/proc/self/ns/net").ok()?.display()))
+/// Words that each stand for an exporter as this host sees it, since another host may know another by the same address.
+/// The second holds whatever the host is called, until the machine boots again.
+pub fn places(host: &str, port: u16, own_name: &str) -> Vec<String> {
+    let network = boot_id().zip(fs::read_link("/proc/self/ns/net").ok());
+    let network = network.map(|(boot, namespace)| format!("{boot} {}", namespace.display()));
+    let host = if is_own(host) { "" } else { host };
+    network
+        .iter()
+        .map(String::as_str)
+        .chain([own_name])
+        .map(|from| format!("{from} {host}:{port}"))
+        .rev()
+        .collect()
 }
 
-fn is_own(host: &str) -> bool {
+/// Whether a host's name or address means this machine on every machine.
+pub fn is_own(host: &str) -> bool {
     let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
     host == "localhost" || address.is_ok_and(|it| it.is_loopback() || it.is_unspecified())
 }

@@ -283,3 +283,30 @@ async fn a_page_that_is_cut_short_counts_for_nothing() {
     scraper.fetch().await.unwrap();
     assert_eq!(scraper.fetch().await.unwrap_err().to_string(), "the page is cut short");
 }
+
+#[test]
+fn a_failed_exporter_hides_a_metric_although_it_still_declares_it() {
+    let hidden = "app_up 0\n# TYPE r counter";
+    let seen = play("r", &["app_up 1\nr 5", hidden, "app_up 1\nr 9"]);
+    assert_eq!(Vec::from_iter(seen.iter().map(|(is_seen, _)| *is_seen)), [true, false, true]);
+    assert_eq!(weights("r", &[hidden, "app_up 1\nr 1e7", "app_up 1\nr 10000003"]), [0, 3]);
+}
+
+#[test]
+fn a_count_that_is_left_out_as_a_failure_ends_is_a_gap() {
+    let (mut metrics, now) = (Metrics::default(), Instant::now());
+    let page = |text| read(text, &["r".into(), "e".into()]).unwrap();
+    assert!(!metrics.update(now, page("r 1\nother_up 0"), |_, _| {}));
+    assert!(metrics.update(now, page("r 2\ne 50\nother_up 1"), |_, _| {}));
+}
+
+#[test]
+#[should_panic(expected = "its past counts")]
+fn the_small_past_of_a_metric_that_was_hidden_without_a_word_does_not_count() {
+    assert_eq!(weights("r e", &["r 1", "r 1\ne 40"]), [0], "its past counts");
+}
+
+#[test]
+fn one_address_may_be_another_exporter_on_another_host() {
+    assert_ne!(target::places("exporter", 80, "web2")[0], target::places("exporter", 80, "web3")[0]);
+}

@@ -17,6 +17,12 @@ pub(crate) const RECOVERED_PERCENT: u64 = 40;
 /// A run of late ticks that is this long stays a gap when it ends. Shorter ones are stray batches.
 pub(crate) const LASTING_TICKS: u64 = 1_000 / TICK_MS;
 
+/// Whether the bad records of a run of ticks came at least half as fast as so many good ones of the last 10 s. Otherwise they
+/// are strays between another shipper's batches.
+pub(crate) fn rivals(bad: u64, run_ticks: u64, good: u64) -> bool {
+    bad.saturating_mul(2 * LATE_SPAN_TICKS) >= good.saturating_mul(run_ticks.max(LASTING_TICKS))
+}
+
 /// How many records some batches held.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Offered {
@@ -129,15 +135,23 @@ impl Lateness {
     fn run_before(&self, tick: Tick) -> Option<Gap> {
         let newest_first = || self.recent.iter().rev();
         newest_first().take_while(|(at, _)| *at == tick).find(|it| !is_mostly_late(it))?;
-        let run = gap_over(newest_first().skip_while(|(at, _)| *at == tick).take_while(is_mostly_late));
+        let run = self.run(newest_first().skip_while(|(at, _)| *at == tick));
         run.filter(|run| run.through.since(run.from) >= LASTING_TICKS)
+    }
+
+    /// The first of these ticks, as far as they are mostly late and no strays.
+    fn run<'a>(&self, newest_first: impl Iterator<Item = &'a (Tick, Offered)> + Clone) -> Option<Gap> {
+        let run = newest_first.take_while(is_mostly_late);
+        let gap = gap_over(run.clone())?;
+        let good = self.recent.iter().map(|(_, it)| it.accepted).sum();
+        rivals(run.map(|(_, it)| it.late).sum(), gap.through.since(gap.from), good).then_some(gap)
     }
 
     /// The gaps at the last seal. The latest ticks are one as soon as they are mostly late, since a short window
     /// would drain, and resolve its page, before most of 10 s are.
     pub fn gaps(&self) -> impl Iterator<Item = Gap> {
         let growing = self.spell.clone().map(|(gap, _)| Gap { is_growing: true, ..gap });
-        let latest = || gap_over(self.recent.iter().rev().take_while(is_mostly_late));
+        let latest = || self.run(self.recent.iter().rev());
         self.ended.iter().cloned().chain(growing.or_else(latest))
     }
 }
@@ -202,5 +216,30 @@ mod tests {
     #[test]
     fn a_share_that_stays_just_under_one_half_ends_it_after_the_hold() {
         assert_eq!(changes(|tick| Some(if tick < 200 { 55 } else { 45 })), [0, 348]);
+    }
+
+    #[test]
+    fn stray_late_lines_between_the_batches_of_a_good_shipper_are_no_gap() {
+        let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()', above = 1 }]").unwrap();
+        let mut lateness = Lateness::default();
+        for tick in (0..600).step_by(5) {
+            lateness.push(
+                Tick(tick),
+                Offered { accepted: 1_000 * u64::from(tick % 50 == 0), late: 1 },
+                &rules,
+            );
+            lateness.seal(Tick(tick), &rules);
+            assert_eq!(lateness.gaps().next(), None);
+        }
+    }
+
+    #[test]
+    fn records_of_no_weight_do_not_hide_that_the_others_are_late() {
+        let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()', above = 1 }]").unwrap();
+        let batch = safezone_rules::Batch { records: 200, weights: vec![0; 200], ..Default::default() };
+        let mut lateness = LatenessByAge::default();
+        lateness.push(Tick(1), &Pane::of(&rules, &batch).with_late(50), &rules);
+        lateness.seal(Tick(1), &rules);
+        assert!(lateness.common.gaps().any(|gap| gap.is_growing));
     }
 }

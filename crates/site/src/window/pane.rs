@@ -112,7 +112,7 @@ impl Pane {
 
     fn without_rows(rules: &RuleSet, batch: &Batch) -> Self {
         let mut pane = Self::from(vec![0; rules.pane_keys().len()]);
-        pane.offered.accepted = batch.records as u64;
+        pane.offered.accepted = batch.input() as u64;
         rules.accumulate(batch, &mut pane.sums);
         pane
     }

@@ -232,7 +232,7 @@ impl Writer {
                 self.keys.shippers.note(key, receipt, batch.digest);
             }
             metrics.batches.inc();
-            metrics.records_accepted.inc_by(batch.accepted.into());
+            metrics.records_accepted.inc_by(batch.input.into());
             metrics.records_rejected.inc_by(batch.flaws.rejected.into());
             metrics.records_late.inc_by(batch.flaws.late.into());
             metrics.fields_unreadable.inc_by(batch.flaws.unreadable.into());

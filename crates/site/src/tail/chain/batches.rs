@@ -70,12 +70,23 @@ fn assemble(unfinished: &[u8], read: Vec<u8>, format: &LogFormat) -> (Vec<u8>, V
     // A server that writes on at its old offset leaves zeros between a line's halves.
     let zeros = read.iter().take_while(|&&byte| byte == 0 && !unfinished.is_empty()).count();
     let read = &read[zeros..];
+    if are_abandoned_pieces(unfinished, read, format) {
+        // At a batch's end they are joined to nothing, and the site counts them as rejected.
+        let (lines, rest) = gather_records(read);
+        return ([&lines, unfinished].concat(), rest);
+    }
     let between: &[u8] = if has_lost_its_end(unfinished, read, format) { b"\n" } else { b"" };
     let (mut lines, mut unfinished) = gather_records(&[unfinished, between, read].concat());
     if unfinished.len() as u64 >= BATCH_BYTES {
         lines.append(&mut unfinished);
     }
     (lines, unfinished)
+}
+
+/// Whether the pieces of a container's line are followed by a record that they would spoil, as after a kill.
+fn are_abandoned_pieces(unfinished: &[u8], read: &[u8], format: &LogFormat) -> bool {
+    let next = read.split(|&byte| byte == b'\n').next().unwrap_or_default();
+    unfinished.ends_with(b"\n") && format.is_record(next) && !format.is_record(&[unfinished, next].concat())
 }
 
 /// Whether half a line is followed by a whole one, and not by its own end.

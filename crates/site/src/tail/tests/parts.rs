@@ -86,3 +86,14 @@ fn half_a_line_of_text_is_joined_to_its_own_end_and_spoils_no_other_line() {
         }
     }
 }
+
+#[test]
+fn the_last_piece_of_a_killed_container_spoils_no_line_of_the_next() {
+    let [piece, next] =
+        ["P {\"a\":\"b", "F {\"a\":1}"].map(|it| format!("2027-01-04T18:50:09Z stdout {it}\n"));
+    let (mut bench, mut follower) = Bench::having_sent(format!("{next}{piece}"));
+    bench.rename("log", "log.1");
+    bench.write("log", next.replace(":09Z", ":10Z"));
+    bench.drain(&mut follower);
+    assert!(super::format().is_record(&bench.taken[&2]));
+}

@@ -111,6 +111,7 @@ impl Site {
                 first_sent: None,
                 rules,
                 accepted,
+                input: accepted,
                 flaws: Default::default(),
                 columns,
                 pane,
