@@ -32,6 +32,11 @@ pub struct Bounds {
     pub bucket_bits: u8,
 }
 
+impl Bounds {
+    /// The records that a key needs to be let into a site's table that has just filled.
+    pub const BUSY_RECORDS: u64 = 16;
+}
+
 impl Default for Bounds {
     fn default() -> Self {
         Self {

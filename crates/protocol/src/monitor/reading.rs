@@ -25,6 +25,8 @@ pub(super) struct Reading<'a> {
     pub is_known: bool,
     /// The sites that had no room for it.
     pub crowded: &'a [SiteId],
+    /// Since when it has been across without records that one of those is known to have had.
+    pub turned_away_since: Option<Tick>,
     /// Those that its cut leaves out for maintenance.
     pub excused: &'a [SiteId],
     pub is_whole: bool,
@@ -158,8 +160,10 @@ impl Reading<'_> {
         {
             return (!self.has_lost_sight()).then_some(false).filter(|_| !self.has_no_site());
         }
-        // An unknown share of a total may be all that it lacks. A wait that has begun was not put off by it.
-        if self.state.opening.is_none() && self.lacks_a_share() && !self.has_halved() {
+        // An unknown share may be all that it lacks. A wait that has begun was not put off by it.
+        if self.state.opening.is_none()
+            && (self.awaits_room() || (self.lacks_a_share() && !self.has_halved()))
+        {
             return Some(false);
         }
         let holders = if is_held { holders } else { &[] };

@@ -114,7 +114,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 && has_its_sites,
             unjudged: self.past.cause(),
             unheard: self.past.unheard(scope),
-            crowded: Vec::new(),
+            crowded: Default::default(),
             returning: scope.returning(now, tick),
             store_lacks: self.store_lacks(scope),
         };

@@ -220,7 +220,6 @@ fn a_customer_that_moves_to_a_full_site_gets_room_after_an_earlier_flood() {
 
 /// Only in the first case is the customer healthy. In the last, the site never lets it in.
 #[test]
-#[should_panic(expected = "it has paged without the full site's records")]
 fn a_customer_does_not_page_for_the_records_that_a_full_site_has_turned_away() {
     for (there, ms, count) in [(Some([9_000, 0]), 150_000, 0), (Some([10, 0]), 3_000, 1), (None, 113_000, 1)]
     {

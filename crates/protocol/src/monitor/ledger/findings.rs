@@ -10,7 +10,7 @@ use super::feed::Feed;
 use crate::message::ledger::Window;
 use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::cut::source_of;
-use crate::monitor::prover::{Finding, Round, Slot, Source};
+use crate::monitor::prover::{Crowded, Finding, Round, Slot, Source};
 use crate::monitor::{Keys, Scope};
 use crate::{Caveat, Inputs, KeySet, Now, Reason, SiteId, Tick};
 
@@ -73,9 +73,14 @@ impl<'a> Reading<'a> {
     ) -> Finding {
         let lacks =
             |(site, window): &&(SiteId, &Window)| window.may_lack(key, self.rule.key_limits) && !is_at(*site);
-        let without_room = Vec::from_iter(self.crowded.iter().filter(lacks).map(|(site, _)| *site));
+        let mut without_room = Crowded::default();
+        for (site, window) in self.crowded.iter().filter(lacks) {
+            without_room.sites.push(*site);
+            without_room.has_records |= window.unwatched.hashes().is_some();
+        }
         // A count that fires below its limit has a value with no records, for as long as some site remembers the key.
-        let is_known = sums.is_some() || !without_room.is_empty() || (has_alert && self.may_lack_silent_keys);
+        let is_known =
+            sums.is_some() || !without_room.sites.is_empty() || (has_alert && self.may_lack_silent_keys);
         let sums = sums.unwrap_or_else(|| vec![0; self.rule.condition.dims()]);
         if self.disputing.iter().any(|(site, window)| window.disputes(key) && is_at(*site)) {
             return Finding::Disputed(sums);

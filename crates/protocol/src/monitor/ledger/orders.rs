@@ -167,7 +167,7 @@ impl LedgerProver {
             let (key, reserved) = (self.named.key(*slot), self.orders.reserved.entry(site).or_default());
             // The keys that the site has already must not use up the room of those that it has turned away.
             let is_turned_away =
-                || matches!(finding, Finding::Exact(_, without_room) if without_room.contains(&site));
+                || matches!(finding, Finding::Exact(_, without_room) if without_room.sites.contains(&site));
             let has_room = reserved.len() < most || reserved.len() < 2 * most && is_turned_away();
             if has_room && !reserved.contains_key(key) {
                 reserved.insert(key.clone(), self.tick);
@@ -200,7 +200,8 @@ impl LedgerProver {
         let Finding::Exact(_, without_room) = finding else { return false };
         let asked = |site: &SiteId| self.orders.reserved.get(site)?.get(self.named.key(slot)).copied();
         let is_recent = |asked: Tick| self.tick < asked + ROOM_ROUNDS * self.cadence.interval;
-        self.rule.key_limits.forget_after_ticks > 0 && without_room.iter().filter_map(asked).any(is_recent)
+        self.rule.key_limits.forget_after_ticks > 0
+            && without_room.sites.iter().filter_map(asked).any(is_recent)
     }
 
     /// Starts over the streams that do not push every key and should, or do and need not.

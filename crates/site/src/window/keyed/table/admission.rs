@@ -6,16 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use safezone_protocol::Tick;
+use safezone_protocol::{Bounds, Tick};
 
 use super::{Stay, Table};
 use crate::window::keyed::waiting_room::{Waiter, WaitingSum};
 
 /// A full table looks for groups that have left no more often than this, since that walks every key.
 const SWEEP_TICKS: u64 = 15;
-/// The records that a key needs to be let into a table that has just filled.
-const BUSY_RECORDS: u64 = 16;
-/// That number doubles each time that the table has grown by this part of its `max_groups`, or by `MIN_STEP_KEYS`. So each
+/// [`Bounds::BUSY_RECORDS`] doubles each time that the table has grown by this part of its `max_groups`, or by `MIN_STEP_KEYS`. So each
 /// such step costs a flood as much as all the earlier ones, and a key that is busier than the flood's gets in all the same.
 const STEPS_PER_TABLE: usize = 32;
 const MIN_STEP_KEYS: usize = 8;
@@ -105,7 +103,7 @@ impl Table {
     /// How many records a key needs to get a slot in a table that is full.
     fn busy_records(&self) -> u64 {
         let steps = self.busy / (self.capacity() / STEPS_PER_TABLE).max(MIN_STEP_KEYS);
-        BUSY_RECORDS.saturating_mul(2u64.saturating_pow(steps.try_into().unwrap_or(u32::MAX)))
+        Bounds::BUSY_RECORDS.saturating_mul(2u64.saturating_pow(steps.try_into().unwrap_or(u32::MAX)))
     }
 
     /// Begins the stay of a new key, with the records that it has had while it waited. The caller puts the key in the slot.
