@@ -13,6 +13,8 @@ const READING_MS: u64 = 1_000;
 
 /// Refusals that last no longer than this leave no gap once a batch is taken, since shippers send theirs again.
 const BRIEF_MS: u64 = 1_000;
+/// A site that has sealed nothing for longer was paused, or its disk was.
+const PAUSE_MS: u64 = 1_000;
 
 /// Follows the site's counters and its refusals, and marks each sealed tick with what they show.
 #[derive(Debug, Default)]
@@ -33,6 +35,8 @@ pub struct Intake {
     /// The stretches in which every batch was refused, apart from brief ones, and those that a source has missed.
     pub gaps: Gaps,
     pub sources: Sources,
+    /// When a tick was last sealed, on the steady clock.
+    marked_ms: Option<u64>,
     pub rejections: Rejections,
     /// The last gap that a shipper has reported. It counts as growing for a lease, so that somebody hears of it.
     shippers_gap: Option<Gap>,
@@ -109,6 +113,10 @@ impl Intake {
     pub fn mark(&mut self, now_ms: u64, metrics: &Metrics, sealed: &mut SealedTick) {
         sealed.input = self.update(now_ms, metrics, sealed.rules.lease_ms());
         self.gaps.extend(self.rejections.update(sealed.tick, counts(metrics), &mut sealed.input.recent));
+        let still_ms = self.marked_ms.replace(now_ms).map_or(0, |ms| now_ms.saturating_sub(ms));
+        if still_ms > PAUSE_MS {
+            self.sources.note_pause(still_ms / TICK_MS);
+        }
         self.add_gaps(now_ms, sealed);
     }
 

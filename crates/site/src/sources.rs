@@ -99,6 +99,9 @@ struct Source {
     /// The tick of its last batch, or else that at which this process began to wait for it.
     #[serde(skip)]
     heard: Option<Tick>,
+    /// After this tick the site lacks its input, even if it is the site that has been away.
+    #[serde(skip)]
+    due: Tick,
     patience_ticks: u64,
     /// A hash of each word of [`Notice::reads`].
     #[serde(default)]
@@ -139,6 +142,7 @@ impl Sources {
         });
         for source in by_name.values_mut().filter(|it| it.state == State::Up) {
             source.covered = source.covered.max(ran - source.patience_ticks);
+            source.due = ran + source.patience_ticks;
         }
         Self { by_name, has_news: false }
     }
@@ -153,6 +157,7 @@ impl Sources {
     pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
         for source in self.by_name.values_mut() {
             (source.covered, source.heard) = (moved(source.covered), source.heard.map(&moved));
+            source.due = moved(source.due - source.patience_ticks) + source.patience_ticks;
             self.has_news = true;
         }
     }
@@ -211,6 +216,7 @@ impl Sources {
             state: notice.state,
             covered: down_since.or(since).filter(|_| !is_up).unwrap_or(tick),
             heard: Some(tick),
+            due: tick + notice.patience_ms() / TICK_MS,
             patience_ticks: notice.patience_ms() / TICK_MS,
             reads: known.filter(|_| reads.is_empty()).map_or(reads, |it| it.reads.clone()),
         };
@@ -221,9 +227,17 @@ impl Sources {
 
     /// Notes a source that has sent its backlog, of which the site could count only what was not before `oldest`.
     pub fn hear_caught_up(&mut self, tick: Tick, notice: Notice, oldest: Tick) -> Option<Gap> {
-        let was_away = self.by_name.get(&notice.source).is_none_or(|it| it.state != State::Up);
+        let was_away =
+            self.by_name.get(&notice.source).is_none_or(|it| it.state != State::Up || tick > it.due);
         let away = self.hear(tick, notice, None, false)?;
         (was_away && away.from < oldest).then(|| gap(away.from, oldest))
+    }
+
+    /// The site has stood still for so many ticks, which count toward no source's silence.
+    pub fn note_pause(&mut self, ticks: u64) {
+        for heard in self.by_name.values_mut().filter_map(|it| it.heard.as_mut()) {
+            *heard = *heard + ticks;
+        }
     }
 
     /// The gaps of the sources that lack input at `tick`.
@@ -242,7 +256,7 @@ impl Sources {
                 );
                 (source.state, self.has_news) = (State::Down, true);
             }
-            if source.state != State::Up {
+            if source.state != State::Up || tick > source.due {
                 gaps.add(Gap {
                     is_growing: source.state == State::Down,
                     ..gap(source.covered.min(tick), tick)
@@ -302,7 +316,9 @@ mod tests {
         };
         assert_eq!(gap_at(&mut restarted(up_at(100), 200), 300), Some((100, true)));
         let mut was_well = restarted(up_at(100), 110);
-        assert_eq!([300, 330, 331].map(|tick| gap_at(&mut was_well, tick)), [None, None, Some((100, true))]);
+        let gaps = [300, 330, 331].map(|tick| gap_at(&mut was_well, tick));
+        assert_eq!(gaps, [false, false, true].map(|is_down| Some((100, is_down))));
+        assert_eq!(gap_at(&mut restarted(up_at(100), 110), 130), None);
     }
 
     #[test]

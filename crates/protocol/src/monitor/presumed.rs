@@ -8,6 +8,7 @@ use safezone_rules::Rule;
 use safezone_zones::{DefaultZone, Limit};
 
 use super::evidence::excess_under;
+use super::scope::Return;
 use super::stand_ins::{KeyId, Rows, StandIn, add_scaled, fires_on_silence, stretch};
 use crate::sites::Departure;
 use crate::store::Blame;
@@ -122,7 +123,7 @@ pub(super) struct Absences<'a> {
     /// Whether every site at hand has been away within its window, so that none shows how a total has fallen.
     pub are_all_refilling: bool,
     /// The sites at hand whose processes have only just started, each with its stand-in from before.
-    pub restarted: Rc<[(SiteId, &'a StandIn)]>,
+    pub restarted: Rc<[(Return, &'a StandIn)]>,
     /// The sites at hand that have lately been down, each with that time and its stand-in from before.
     pub downtimes: Rc<[(SiteId, Gaps, &'a StandIn)]>,
     /// See [`super::StandIns::has_a_past`].
@@ -212,12 +213,19 @@ impl<'a> Absences<'a> {
         at_hand.try_fold(sums.to_vec(), |rest, site| Some(super::difference(&rest, self.part(*site, key)?)))
     }
 
-    /// A key's sums with the sites that have just restarted as they were before, if any of those had the key. Their
-    /// shippers may have yet to send what they have kept meanwhile.
+    /// A key's sums with the sites that have just returned as they were before, if any of those had the key. Their
+    /// shippers may have yet to send what they have kept meanwhile. One that was paused shows that only by its smaller sums.
     pub fn before_restarts(&self, key: KeyId, sums: &[i128]) -> Option<Vec<i128>> {
         let mut before = None;
-        for (site, stand_in) in self.restarted.iter().filter(|(_, it)| it.is_fresh_at(self.tick)) {
-            let Some((old, new)) = stand_in.word.sums.get(key).zip(self.part(*site, key)) else { continue };
+        for (back, stand_in) in self.restarted.iter().filter(|(_, it)| it.is_fresh_at(self.tick)) {
+            let Some((old, new)) = stand_in.word.sums.get(key).zip(self.part(back.site, key)) else {
+                continue;
+            };
+            if !back.has_restarted
+                && new.iter().zip(old).all(|(new, old)| new.unsigned_abs() >= old.unsigned_abs())
+            {
+                continue;
+            }
             let rest = super::difference(before.as_deref().unwrap_or(sums), new);
             before = Some(super::add_up(sums.len(), [&rest[..], old]));
         }

@@ -209,10 +209,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let absences_of = |lacks: BTreeMap<SiteId, Lack>, restarted: &[&Return]| {
             let sites = lacks.into_iter().filter_map(absent).collect();
             let mut absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
-            absences.restarted = restarted
-                .iter()
-                .filter_map(|it| Some((it.site, stand_ins.before_return(it.site)?)))
-                .collect();
+            absences.restarted =
+                restarted.iter().filter_map(|it| Some((**it, stand_ins.before_return(it.site)?))).collect();
             absences.has_a_past = stand_ins.has_a_past;
             absences.downtimes = scope.restarts().filter_map(downtime).collect();
             absences.are_all_refilling =
@@ -220,7 +218,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             absences
         };
         let (back_from_leave, restarted): (Vec<_>, Vec<_>) =
-            basis.returning.iter().filter(|it| it.has_restarted).partition(|it| scope.was_excused(it));
+            basis.returning.iter().partition(|it| scope.was_excused(it));
         let with_excused = (excused.len() + back_from_leave.len() > 0).then(|| {
             let away = excused.iter().map(|(site, departure)| (*site, Lack::Missing(departure.missed)));
             absences_of(lacks.clone().into_iter().chain(away).collect(), &back_from_leave)

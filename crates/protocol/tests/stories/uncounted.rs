@@ -259,9 +259,41 @@ fn a_restart_puts_off_the_page_of_a_real_fall_for_only_a_lease() {
     }
 }
 
-/// See journal/bugs/paused-site-pages-as-it-returns.md.
+/// Site 0 is at fault, and comes back from 30 s without records. Its shipper, which is no source, takes so long to find it.
+fn assert_one_page_through_a_return(has_restarted: bool, retry_ms: u64) {
+    for config in totals("above = 270") {
+        let mut stage = staged(&config, [0, 100, 100]);
+        set_totals(&mut stage, [100; 3]);
+        stage.run_to(45.0);
+        stage.cut_off.insert((0, 0));
+        set_totals(&mut stage, [50, 100, 100]);
+        stage.run_to(75.0);
+        if has_restarted {
+            stage.cut_off.clear();
+            stage.restart_with(0, true);
+        } else {
+            bring_back(&mut stage, 0);
+        }
+        stage.run(retry_ms);
+        set_totals(&mut stage, [100; 3]);
+        stage.run(5_000);
+        assert_eq!(told(&stage), ["firing"], "its return has resolved the page: {config}");
+    }
+}
+
 #[test]
-#[should_panic(expected = "its return has paged")]
+fn a_paused_site_resolves_no_page_before_its_shippers_have_caught_up() {
+    assert_one_page_through_a_return(false, 700);
+}
+
+/// See journal/bugs/site-restart-pages-before-its-shipper-catches-up.md.
+#[test]
+#[should_panic(expected = "its return has resolved the page")]
+fn a_restarted_site_resolves_no_page_before_a_slow_shipper_has_found_it() {
+    assert_one_page_through_a_return(true, 5_000);
+}
+
+#[test]
 fn a_paused_site_pages_nobody_before_its_shippers_have_caught_up() {
     for config in totals("below = 270") {
         let mut stage = staged(&config, [100; 3]);

@@ -5,6 +5,7 @@ use safezone_protocol::Gaps;
 use super::rules::install;
 use super::*;
 use crate::keys::FlawCounts;
+use crate::sources;
 
 const ERRORS: &str = "window = '1m'\n[fields]\nx = { type = 'number' }\nhost = { type = 'string' }\n\
     [[rule]]\nname = 'r'\nvalue = 'count()'\nwhere = 'x >= 500'\nabove = 10\n";
@@ -84,6 +85,22 @@ fn a_large_number_matters_only_in_the_records_that_its_rule_counts() {
     assert!(!Site::new(&config).is_blind_after(2, &other_large));
     assert!(Site::new(&config).is_blind_after(2, &(large.clone() + &other_small)));
     assert!(!Site::new(&config).is_blind_after(2, &(large + WITH_X)));
+}
+
+#[test]
+fn a_site_that_wakes_lacks_a_sources_input_and_does_not_take_it_for_down() {
+    let mut site = Site::new(ERRORS);
+    site.pass(1000);
+    site.gaps();
+    let (source, state) = ("tail".into(), sources::State::Up);
+    let notice =
+        sources::Notice { source, every_ms: 2_500, state, age_ms: None, since_ms: None, reads: None };
+    let tick = lock(&site.writer.shared.core).now().tick();
+    lock(&site.writer.shared.intake).sources.hear(tick, notice, None, false);
+    site.pass(20_000);
+    let (gaps, _) = site.gaps();
+    assert!(!gaps.is_empty() && !gaps.is_growing(), "{gaps:?}");
+    assert!(site.is_blind_after(60, WITH_X));
 }
 
 #[test]
