@@ -132,7 +132,9 @@ impl<'a> Compiler<'a> {
         let mut other_fields = max_magnitudes.clone();
         other_fields.retain(|index, _| !self.by.contains(index));
         let counted_if_keyed = self.counted(&other_fields, filter);
-        let recipe = Recipe::new(self.graph, counted, counted_if_keyed, tallies, self.fields, &self.by);
+        let any_size = max_magnitudes.keys().map(|&index| (index, i64::MAX)).collect();
+        let tests = [counted, counted_if_keyed, self.counted(&any_size, filter)];
+        let recipe = Recipe::new(self.graph, tests, tallies, self.fields, &self.by);
         let is_needed = |index: &usize| {
             self.needs.contains(&Need::Field(*index)) && self.fields[*index].default().is_none()
         };

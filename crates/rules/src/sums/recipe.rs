@@ -15,6 +15,8 @@ pub(crate) struct Recipe {
     pub(super) counted: Test,
     /// Passes those too that lack only a field of the key.
     pub(super) counted_if_keyed: Test,
+    /// Passes those too whose only flaw is a number that is too large.
+    pub(super) wanted: Test,
     /// The nodes that are needed, each after its inputs.
     pub(super) steps: Vec<NodeId>,
     /// The record fields of a key, by index. It is empty unless the rule is keyed.
@@ -32,8 +34,7 @@ impl Recipe {
 
     pub fn new(
         graph: Graph,
-        counted: Test,
-        counted_if_keyed: Test,
+        [counted, counted_if_keyed, wanted]: [Test; 3],
         tallies: Vec<Tally>,
         fields: &[Field],
         by: &[usize],
@@ -49,7 +50,7 @@ impl Recipe {
         let by_fields = by.iter().map(|&index| fields[index].clone()).collect();
         let meanings = Meanings::new(&graph, fields, counted, &tallies, by_fields);
         let by = by.iter().map(|&index| (index, fields[index].kind.clone())).collect();
-        Self { graph, tallies, counted, counted_if_keyed, steps, by, keys, meanings }
+        Self { graph, tallies, counted, counted_if_keyed, wanted, steps, by, keys, meanings }
     }
 
     /// How many passes over a batch's columns it takes.

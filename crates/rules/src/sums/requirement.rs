@@ -49,20 +49,11 @@ impl Requirement {
             if !batch.columns[field].iter().any(|cell| exceeds(*cell, max)) {
                 return Lacking { max, ..unbounded };
             }
-            // A large number matters only in a record that a rule would count with a smaller one.
-            let mut smaller = batch.clone();
-            smaller.columns[field]
-                .iter_mut()
-                .filter(|it| exceeds(**it, max))
-                .for_each(|it| *it = it.signum() * max);
             let bounded =
                 rules.rules().iter().filter(|rule| rule.required_within().any(|it| it == (field, max)));
             let found = bounded.map(|Rule { recipe, .. }| {
-                Counter::new(recipe.counted, None, (field, max), batch).over(
-                    &recipe.graph,
-                    &recipe.steps,
-                    &smaller,
-                )
+                let steps = recipe.graph.needed_by([recipe.wanted.id()].into_iter());
+                Counter::new(recipe.wanted, None, (field, max), batch).over(&recipe.graph, &steps, batch)
             });
             let worst = found.chain([unbounded]).max_by_key(|it| (it.trailing, it.lacking));
             Lacking { max, ..worst.unwrap_or(unbounded) }

@@ -104,6 +104,18 @@ fn a_site_that_wakes_lacks_a_sources_input_and_does_not_take_it_for_down() {
 }
 
 #[test]
+fn a_where_goes_by_the_true_size_of_a_number_that_is_too_large() {
+    for (test, is_blind) in [("x < 5000000", false), ("x > 5000000", true)] {
+        let config = ERRORS.replace("count()", "mean(x^4)").replace("x >= 500", test);
+        assert_eq!(
+            Site::new(&config).is_blind_after(2, "{\"host\": \"a\", \"x\": 9000000}\n"),
+            is_blind,
+            "{test}"
+        );
+    }
+}
+
+#[test]
 fn a_rare_field_is_missed_only_in_the_records_that_are_declared_to_have_it() {
     let cases = [("required = false", false), ("default = 0", false), ("required = \"host == 'a'\"", true)];
     for (setting, is_missed) in cases {
