@@ -82,8 +82,11 @@ pub(crate) struct CoordinatorClock {
     /// Whether it goes by its own wall clock, which no other node has confirmed. It leads on that time too, and tells it to nobody.
     /// It goes on leading while sites correct it, which takes seconds over a slow link.
     is_presumed: bool,
-    /// The time of the only site, if its own was preferred with nothing to tell which is right.
+    /// The later of its own time and that of the only site, if the earlier was preferred with nothing to tell which is right.
     overruled_ms: u64,
+    /// The offset of a clock that would only now show the store's last time. One that is behind that is wrong.
+    floor_ms: i64,
+    lag_ms: u64,
     wait_until_ms: u64,
     votes: BTreeMap<Node, Vote>,
     has_new_votes: bool,
@@ -101,6 +104,8 @@ impl CoordinatorClock {
             is_borrowed: false,
             is_presumed: false,
             overruled_ms: 0,
+            floor_ms: i64::MIN,
+            lag_ms: 0,
             wait_until_ms: machine.steady_ms + WAIT_MS,
             votes: BTreeMap::new(),
             has_new_votes: true,
@@ -134,6 +139,11 @@ impl CoordinatorClock {
         self.overruled_ms
     }
 
+    /// How far it may be behind, while it goes by one site's guess.
+    pub fn lag_ms(&self) -> u64 {
+        if self.is_set { 0 } else { self.lag_ms }
+    }
+
     /// Whether the time is known, or has been waited for.
     pub fn is_ready(&self, machine: MachineTime) -> bool {
         self.is_set || machine.steady_ms >= self.wait_until_ms
@@ -153,6 +163,7 @@ impl CoordinatorClock {
         let purpose = match reading.purpose {
             Purpose::Tell | Purpose::Ask if looks_wrong => Purpose::Ask,
             Purpose::Ask => Purpose::Answer,
+            Purpose::Answer if self.is_presumed && !self.is_seconded() && self.refutes(vote) => Purpose::Tell,
             Purpose::Tell | Purpose::Answer => return None,
         };
         Some(self.reading(machine, purpose, Some(vote.heard)))
@@ -283,17 +294,32 @@ impl CoordinatorClock {
         let (wall_ms, floor_ms) =
             (machine.wall_offset_ms(), last_ms.cast_signed() - machine.steady_ms.cast_signed());
         let is_wall_plausible = wall_ms >= floor_ms;
-        if !is_set && !vote.is_a_little_ahead(machine) {
+        self.floor_ms = self.floor_ms.max(floor_ms);
+        // Of two guesses that may be right, the earlier is the safe one to go by: a time can always step forward.
+        let is_earlier = vote.is_of_site && !is_set && time.behind(wall_ms - CATCH_UP_MS).is_some();
+        if is_earlier && time.ahead_of(self.floor_ms).is_some() {
+            self.clock.follow(machine, time, false);
+            self.is_borrowed |= time.confirms(self.clock.offset_ms(machine));
+            self.lag_ms = wall_ms.abs_diff(self.clock.offset_ms(machine));
+            self.overruled_ms = self.clock.read(machine).unix_ms + self.lag_ms.min(UNCONFIRMED_AHEAD_MS);
+        } else if !is_set && !vote.is_a_little_ahead(machine) {
             // A time that it has presumed is no better than a guess once the wall clock has stepped away from it.
             let goes_by_wall =
                 !self.is_borrowed && Bounds::exact(wall_ms).agrees_with(self.clock.offset_ms(machine));
-            self.is_presumed |= is_wall_plausible && goes_by_wall && time.ahead_of(wall_ms).is_some();
+            self.is_presumed |= is_wall_plausible
+                && goes_by_wall
+                && (time.ahead_of(wall_ms).is_some() || (is_earlier && self.refutes(vote)));
         } else if time.ahead_of(floor_ms).is_some()
             && !(is_wall_plausible && time.ahead_of(wall_ms + BORROW_AHEAD_MS).is_some())
         {
             self.clock.follow(machine, time, false);
             self.is_borrowed |= time.confirms(self.clock.offset_ms(machine));
         }
+    }
+
+    /// Whether a node's guess is before a time that the fleet has passed.
+    fn refutes(&self, vote: Vote) -> bool {
+        !vote.is_set && vote.time.behind(self.floor_ms).is_some()
     }
 
     /// Catches up with most nodes if this machine's steady clock has stood still, or else steers by the wall clocks.

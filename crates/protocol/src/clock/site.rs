@@ -31,7 +31,7 @@ pub struct SiteClock {
     borrowed: Option<Clock>,
     /// The earliest instant that it may go back to for that, if it may at all.
     borrows_from_ms: Option<u64>,
-    leader: Option<CoordinatorId>,
+    pub(super) leader: Option<CoordinatorId>,
     /// When the next reading is due on each link. It is due at once on a link that is not here.
     due_ms: BTreeMap<CoordinatorId, u64>,
 }
@@ -130,7 +130,7 @@ impl SiteClock {
         if reading.is_set {
             self.clock.follow(machine, bounds, self.is_set);
         } else if self.leader == Some(from) && bounds.is_precise() {
-            self.borrow(machine, bounds);
+            self.borrow(machine, bounds, reading.purpose == Purpose::Tell);
         }
         // An answer that was held up bounds the time only loosely, and the site goes on asking.
         let agrees = bounds.confirms(self.clock.offset_ms(machine));
@@ -140,12 +140,15 @@ impl SiteClock {
         (reading.purpose == Purpose::Ask).then_some(FromSite::Clock(answer, None))
     }
 
-    /// Of two clocks that disagree, the earlier is the safe one to go by: a time can always step forward.
-    fn borrow(&mut self, machine: MachineTime, leader: Bounds) {
+    /// Of two clocks that disagree, the earlier is the safe one to go by: a time can always step forward. It goes by a later
+    /// one only if the leader's store shows that its own `is_wrong`.
+    fn borrow(&mut self, machine: MachineTime, leader: Bounds, is_wrong: bool) {
         let mut borrowed = self.clock();
         borrowed.follow(machine, leader, false);
         let is_far_behind = leader.ahead_of(self.clock.offset_ms(machine) - BORROW_AHEAD_MS).is_none();
-        if is_far_behind && self.borrows_from_ms.is_some_and(|ms| ms <= borrowed.read(machine).unix_ms) {
+        if (is_wrong || is_far_behind)
+            && self.borrows_from_ms.is_some_and(|ms| ms <= borrowed.read(machine).unix_ms)
+        {
             self.borrowed = Some(borrowed);
         }
     }

@@ -328,13 +328,26 @@ fn a_fast_coordinator_moves_no_other_that_hears_only_it() {
     }
 }
 
-/// See journal/bugs/only-site-up-with-a-slow-clock-is-not-heard.md.
+/// The store's last time is after the site's in the first case, and before both in the others.
 #[test]
-#[should_panic(expected = "they share no time")]
 fn a_coordinator_and_the_only_site_that_is_up_share_a_time_although_the_site_is_slow() {
-    let mut fleet = Fleet::start(&[0, -HOUR_MS]);
-    (fleet.coordinator, fleet.unheard) = (CoordinatorClock::new(fleet.machines[0].read(fleet.ms)), 1);
-    fleet.sites[0] = SiteClock::guess(Clock::from_wall(fleet.machines[1].read(fleet.ms)));
-    (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
-    assert!(fleet.coordinator.is_known(), "they share no time");
+    for (errors_ms, stop_ms) in [([0, -HOUR_MS], 0), ([0, -HOUR_MS], 2 * HOUR_MS), ([HOUR_MS, 0], 0)] {
+        let mut fleet = Fleet::start(&errors_ms);
+        fleet.ms += stop_ms.cast_unsigned();
+        (fleet.coordinator, fleet.unheard) = (CoordinatorClock::new(fleet.machines[0].read(fleet.ms)), 1);
+        fleet.sites[0] = SiteClock::guess(Clock::from_wall(fleet.machines[1].read(fleet.ms)));
+        fleet.sites[0].allow_borrowing(Some(0));
+        fleet.sites[0].leader = Some(CoordinatorId(0));
+        (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
+        let here = fleet.coordinator.clock().read(fleet.machines[0].read(fleet.ms)).unix_ms;
+        let there = fleet.sites[0].clock().read(fleet.machines[1].read(fleet.ms)).unix_ms;
+        assert!(fleet.coordinator.is_known() && here.abs_diff(there) <= 100, "they share no time");
+        assert!((START_MS..=START_MS + fleet.ms + 100).contains(&here) && !fleet.sites[0].is_set());
+
+        fleet.unheard = 0;
+        fleet.machines.push(Machine::default());
+        fleet.sites.push(SiteClock::guess(Clock::from_wall(Machine::default().read(fleet.ms))));
+        (0..8).for_each(|_| fleet.pass(ASK_AGAIN_MS));
+        assert!(fleet.worst_error_ms() <= 100, "{errors_ms:?}: {}", fleet.worst_error_ms());
+    }
 }

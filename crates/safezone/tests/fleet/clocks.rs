@@ -188,7 +188,9 @@ async fn a_lone_coordinator_that_starts_days_ahead_makes_no_switch_and_keeps_its
 
 #[tokio::test]
 async fn the_only_site_that_is_up_is_heard_and_loses_nothing_whichever_of_two_clocks_is_wrong() {
-    for (wrong, offset_ms) in [(Node::Site(0), 2 * HOUR_MS), (LONE, -2 * HOUR_MS)] {
+    for (wrong, offset_ms) in
+        [Node::Site(0), LONE].into_iter().flat_map(|it| [(it, 2 * HOUR_MS), (it, -2 * HOUR_MS)])
+    {
         let mut cluster = lay_out(Spec::new(BINARY, MEAN_OF_X, 2));
         set_clock(&cluster, wrong, offset_ms);
         for node in [Node::Site(0), LONE] {
@@ -202,4 +204,41 @@ async fn the_only_site_that_is_up_is_heard_and_loses_nothing_whichever_of_two_cl
         let checked_ms = status["checked_through_tick"].as_u64().unwrap() * 100;
         assert!(checked_ms.abs_diff(clock::unix_ms()) < 600_000, "the wrong clock has won");
     }
+}
+
+/// The site comes back on an empty disk, so nothing of its own says that its clock is wrong.
+#[tokio::test]
+async fn the_only_site_that_is_up_is_heard_although_its_clock_is_before_the_stores_last_time() {
+    let mut cluster = calm_fleet().await;
+    for node in [LONE, Node::Site(0), Node::Site(1), Node::Site(2)] {
+        cluster[node].kill();
+    }
+    std::fs::remove_dir_all(&cluster[Node::Site(1)].entry.data).unwrap();
+    set_clock(&cluster, Node::Site(1), -2 * HOUR_MS);
+    for node in [Node::Site(1), LONE] {
+        cluster.restart(node).await.unwrap();
+    }
+    let records = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(1))));
+    records.json(&json!([{"x": 900}])).send().await.unwrap().error_for_status().unwrap();
+    let status = until(&cluster, "/v1/rules/r", |it| it["partial"]["across"] == true).await;
+    let changed_ms = status["changed_at_unix_ms"].as_u64().unwrap();
+    assert!(changed_ms.abs_diff(clock::unix_ms()) < 600_000, "the wrong clock has won");
+}
+
+/// By the time that the only site guesses, the other's maintenance has yet to end.
+#[tokio::test]
+async fn a_guess_that_may_be_slow_revives_no_maintenance() {
+    let mut cluster = lay_out(Spec::new(BINARY, MEAN_OF_X, 2));
+    set_clock(&cluster, LONE, 2 * HOUR_MS);
+    for node in [Node::Site(0), LONE] {
+        cluster.restart(node).await.unwrap();
+    }
+    until(&cluster, "/v1/rules/r", |it| it["missing_sites"] == json!(["site-1"])).await;
+    let change = json!({"maintenance": {"site-1": {"for_ms": HOUR_MS, "reason": ""}}});
+    let change = serde_json::from_value(change).unwrap();
+    client(&cluster.urls(Role::Coordinator)).change_fleet(&change).await.unwrap();
+    let records = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0))));
+    records.json(&json!([{"x": 900}])).send().await.unwrap().error_for_status().unwrap();
+    let status = until(&cluster, "/v1/rules/r", |it| it["incident"].is_object()).await;
+    assert_eq!(status["missing_sites"], json!(["site-1"]));
 }
