@@ -89,3 +89,19 @@ fn keys_that_no_single_site_can_vouch_for_take_fewer_statements_than_they_have_s
     assert!((0..50).any(is_safe));
     assert!((0..50).all(is_safe), "each key takes a statement at each site");
 }
+
+#[test]
+fn a_key_that_the_book_has_no_room_for_pages_when_its_records_stop() {
+    let mut stage = Stage::keyed(1, "value = 'sum(status < 500)'\nbelow = 1500\n");
+    stage.set_bounds(Bounds { few_keys: 10, statements: 120, ..Bounds::default() });
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    set_all(&mut stage, 1_000);
+    stage.run(30_000);
+    let mut keys = (0..50).map(|key| format!("key-{key}"));
+    let left_out = keys.find(|key| stage.answer_for(key) == Some("UNCERTAIN")).unwrap();
+    for records in [400, 100, 20] {
+        (0..3).for_each(|site| stage.set(site, &left_out, [records; 2]));
+        stage.run(3_000);
+    }
+    assert_eq!(stage.answer_for(&left_out), Some("FIRING"));
+}

@@ -313,14 +313,19 @@ impl Book {
         };
         let statement = self.chooser.choose(mode, said, &keys);
         let is_short = !self.left_out.is_empty() || self.unasked >= self.credit;
-        if is_short && self.left_out.remove(&bucket).is_some() {
+        let was_left_out = is_short.then(|| self.left_out.remove(&bucket)).flatten();
+        if was_left_out.is_some() {
             self.unwatched = None;
         }
         if mode == Mode::Owe && statement == default {
             return self.release(bucket);
         }
         let records = keys.iter().map(|key| self.chooser.records(&key.sums));
-        let rank = Rank::of(records.zip(slots.iter().map(|(_, slot)| indexed.table.seniority(Some(*slot)))));
+        let mut rank =
+            Rank::of(records.zip(slots.iter().map(|(_, slot)| indexed.table.seniority(Some(*slot)))));
+        if self.chooser.remembers {
+            rank = rank.after(self.held.get(&bucket).map(|it| it.rank).or(was_left_out.map(|it| it.0)));
+        }
         if is_short && !has_credit && !self.held.contains_key(&bucket) {
             let keys = slots.iter().filter_map(|&(id, slot)| Some((id, indexed.table.at(slot)?)));
             let wronged = keys.filter(|(id, (_, sums))| !self.chooser.needs_no_word(*id, sums));

@@ -30,7 +30,7 @@ pub(super) struct Chooser {
     /// A debt of no more than this has no id.
     petty_debt: f64,
     /// Whether a key with no records is across the limit until it is forgotten.
-    remembers: bool,
+    pub remembers: bool,
     zeros: Row,
 }
 
