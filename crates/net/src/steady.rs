@@ -20,6 +20,8 @@ const CLOCKS: (ClockId, ClockId) = (ClockId::Monotonic, ClockId::Monotonic);
 const CRYSTAL_PPM: i64 = 500;
 /// No slew is as fast as this, so the machine has slept.
 const SLEEP_PPM: i64 = 125_000;
+/// A correction has lasted since boot if its mean is within this part of it.
+const LASTING_PARTS: i64 = 10;
 /// Two clocks count as read together within this time.
 const CLOSE_US: i64 = 50;
 /// The rate is measured over stretches of this length.
@@ -35,7 +37,7 @@ pub struct Slew {
     boot_us: i64,
     raw_us: i64,
     left_out_us: i64,
-    /// NTP's mean correction since boot. A slew ends and a bad crystal does not, so that much is kept too.
+    /// NTP's mean correction since boot, if it has kept to that. A slew ends and a bad crystal does not, so that much is kept too.
     usual_ppm: i64,
 }
 
@@ -63,7 +65,11 @@ impl Slew {
         let kept_us = if has_slept { gain_us } else { gain_us.min(most_us).max(least_us) };
         let left_out_us = self.left_out_us + gain_us - kept_us;
         if has_slept || passed_us >= STRETCH_US {
-            *self = Self { boot_us, raw_us, left_out_us, usual_ppm: usual_ppm() };
+            let mean_ppm = usual_ppm();
+            let has_lasted =
+                (gain_us - part_us(mean_ppm)).abs() <= gain_us.abs() / LASTING_PARTS + part_us(CRYSTAL_PPM);
+            let usual_ppm = if has_lasted { mean_ppm } else { self.usual_ppm };
+            *self = Self { boot_us, raw_us, left_out_us, usual_ppm };
         }
         left_out_us
     }
@@ -76,8 +82,7 @@ pub(crate) fn now() -> Duration {
         let (before_us, raw_us, boot_us) = (read_us(boot), read_us(raw), read_us(boot));
         let usual_ppm = || (read_us(ClockId::Monotonic) - raw_us) / (raw_us / 1_000_000).max(1);
         if boot_us - before_us <= CLOSE_US {
-            let slew =
-                slew.get_or_insert_with(|| Slew { boot_us, raw_us, left_out_us: 0, usual_ppm: usual_ppm() });
+            let slew = slew.get_or_insert_with(|| Slew { boot_us, raw_us, left_out_us: 0, usual_ppm: 0 });
             LEFT_OUT_US.store(slew.advance(boot_us, raw_us, usual_ppm), Ordering::Relaxed);
         }
     }
@@ -115,6 +120,26 @@ mod tests {
     #[test]
     fn the_correction_of_a_crystal_is_kept_even_if_that_is_a_bad_one() {
         assert_eq!([gain_ms(100, 0, 0, 10), gain_ms(-20_000, -20_000, 0, 10)], [6, -1200]);
+    }
+
+    /// The same for a process that starts this long after boot, if NTP has added `ppm` since the 30th second.
+    fn gain_after_boot_ms(ppm: i64, start_ms: i64) -> i64 {
+        let added_us = |ms: i64| (ms - 30_000).max(0) * ppm / 1000;
+        let boot_us = |ms: i64| ms * 1000 + added_us(ms);
+        let mut slew =
+            Slew { boot_us: boot_us(start_ms), raw_us: start_ms * 1000, left_out_us: 0, usual_ppm: 0 };
+        (start_ms..=start_ms + 60_000).step_by(100).fold(0, |_, ms| {
+            let left_out_us = slew.advance(boot_us(ms), ms * 1000, || added_us(ms) * 1000 / ms);
+            (added_us(ms) - added_us(start_ms) - left_out_us) / 1000
+        })
+    }
+
+    #[test]
+    fn a_slew_soon_after_boot_does_not_pass_for_a_bad_crystal() {
+        for (ppm, start_ms) in [(83_333, 20_000), (83_333, 60_000), (-83_333, 60_000)] {
+            assert!(gain_after_boot_ms(ppm, start_ms).abs() <= 40, "the slew has moved a clock");
+        }
+        assert!(gain_after_boot_ms(20_000, 600_000) >= 1_150);
     }
 
     #[test]
