@@ -103,3 +103,14 @@ fn empty_records_are_charged_for_every_field_and_summed_over_bodies() {
         assert_eq!(decode(15_000).unwrap().0.batch.records, 15_000);
     }
 }
+
+/// See journal/bugs/large-body-of-the-last-release-gets-413.md.
+#[test]
+#[should_panic(expected = "absent fields have made it too large")]
+fn a_body_within_its_limits_is_taken_however_many_fields_its_records_lack() {
+    let fields = String::from_iter((0..30).map(|nth| format!("f{nth} = {{ type = 'number' }}\n")));
+    let rules = format!("[fields]\n{fields}[[rule]]\nname = 'r'\nvalue = 'mean(f0)'\nabove = 1\n");
+    let decoder = Decoder::new(&RuleSet::parse(&rules).unwrap(), Limits::default());
+    let decoded = decoder.decode(Format::Ndjson, Encoding::Identity, &b"{\"f0\":1}\n".repeat(600_000));
+    assert_ne!(decoded.err().map(|it| it.http_status()), Some(413), "absent fields have made it too large");
+}

@@ -370,6 +370,19 @@ fn input_is_lost_up_to_the_moment_that_a_duplicate_is_left_alone() {
     assert_eq!(coordinator.tracker.marks(at(7400))[&SITE].lost_through, Some(at(6300).tick()));
 }
 
+/// The clone stops at 8 s, as the leader is lost. See journal/bugs/doubt-after-a-duplicate-lasts-too-long.md.
+#[test]
+#[should_panic(expected = "the loss is dated from the takeover")]
+fn input_is_lost_only_until_a_clone_stops_although_no_leader_runs_then() {
+    let (mut coordinator, real, clone) = (Coordinator::new(), process(1, 0, 0), process(2, 2000, 5));
+    assert!(coordinator.hears(8000, clone, 5));
+    coordinator.take_over(9400);
+    coordinator.tracker.probe_sent(at(9400), SITE);
+    assert!(coordinator.hears(11_000, real, 5));
+    let lost_through = coordinator.tracker.marks(at(11_000))[&SITE].lost_through.unwrap();
+    assert!(lost_through <= at(9000).tick(), "the loss is dated from the takeover");
+}
+
 #[test]
 fn a_start_in_the_future_does_not_lock_out_the_next_process() {
     let (mut coordinator, mended) = (Coordinator::new(), process(2, 5000, 5));

@@ -233,3 +233,35 @@ fn a_customer_does_not_page_for_the_records_that_a_full_site_has_turned_away() {
         assert_eq!(crate::incidents::pages(&stage).len(), count, "with {there:?} there");
     }
 }
+
+/// A key fails only as it finds room, so it has all of its `for` ahead of it, and SAFE is the true answer.
+fn assert_safe_once_it_has_room(make_room: impl Fn(&mut Stage, &str)) {
+    let rule = format!("{ERRORS}for = '2m'\nwindow = '10s'\nmax_groups = 10");
+    let mut stage = settled(1, &rule);
+    stage.crowded = Some(2);
+    stage.run(30_000);
+    make_room(&mut stage, &format!("{KEYED_CONFIG}{rule}"));
+    stage.crowded = None;
+    stage.set(2, "turned-away", FAILING);
+    stage.run(30_000);
+    assert!(stage.is_pending("turned-away"));
+    assert_eq!(stage.answer_for("turned-away"), Some("SAFE"), "the doubt outlasts the flood");
+}
+
+/// See journal/bugs/key-that-found-room-waits-out-its-for.md.
+#[test]
+#[should_panic(expected = "the doubt outlasts the flood")]
+fn a_key_that_fails_only_as_a_flood_ends_is_safe_while_it_waits() {
+    assert_safe_once_it_has_room(|_, _| {});
+}
+
+/// See journal/bugs/two-edits-prolong-the-doubt-after-a-flood.md.
+#[test]
+#[should_panic(expected = "the doubt outlasts the flood")]
+fn a_key_that_fails_only_as_a_second_edit_makes_room_is_safe_while_it_waits() {
+    assert_safe_once_it_has_room(|stage, config| {
+        stage.apply_rules(&format!("{config}\nannotations.note = 'a'"));
+        stage.run(1_500);
+        stage.apply_rules(&config.replace("max_groups = 10", "max_groups = 100"));
+    });
+}

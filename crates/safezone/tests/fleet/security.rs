@@ -142,6 +142,22 @@ async fn a_site_restarts_although_its_wall_clock_is_behind_the_start_of_its_cert
     fleet.until_missing(&[]).await
 }
 
+/// See journal/bugs/wrong-clock-keeps-a-secured-site-from-starting.md.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "is not valid yet")]
+async fn a_new_site_starts_although_its_wall_clock_is_behind_the_start_of_its_certificate() {
+    let (mut fleet, site) = (Secured::lay_out(1, &[]).unwrap(), Node::Site(1));
+    crate::clocks::give_clocks(&mut fleet.cluster);
+    crate::clocks::set_clock(&fleet.cluster, site, -86_400_000);
+    let run = std::process::Command::new("timeout")
+        .arg("30")
+        .args(&fleet.cluster[site].entry.argv)
+        .output()
+        .unwrap();
+    assert_eq!(run.status.code(), Some(124), "{}", String::from_utf8_lossy(&run.stderr));
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 async fn a_site_whose_wall_clock_is_ahead_can_be_audited() -> Result<()> {

@@ -162,6 +162,14 @@ fn a_keyed_window_that_starts_inside_a_longer_pane_says_that_it_is_short() {
     assert_eq!(caveats, [None, Some(Caveat::ShortLog), None]);
 }
 
+/// See journal/bugs/finer-steps-are-in-doubt.md.
+#[test]
+#[should_panic(expected = "the shorter window is in doubt")]
+fn a_keyed_window_that_is_shortened_to_finer_steps_is_never_in_doubt() {
+    let said = after_shortening("value = 'sum(x)'\nby = ['who']", 60, false);
+    assert!(said.iter().all(|(_, caveat)| caveat.is_none()), "the shorter window is in doubt");
+}
+
 #[test]
 fn a_window_that_is_shortened_to_finer_steps_is_never_in_doubt() {
     for (minutes, is_restarted) in [(60, false), (60, true), (40, false), (40, true)] {

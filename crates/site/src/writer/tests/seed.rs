@@ -60,3 +60,15 @@ fn a_field_that_an_old_seed_has_misread_is_lacking_and_the_others_count() {
         site.restart();
     }
 }
+
+/// The edit was made before this record came. See journal/bugs/new-site-reads-records-by-its-old-seed-file.md.
+#[test]
+#[should_panic(expected = "it counts what it has read by the old path")]
+fn a_member_that_learns_late_of_a_new_path_does_not_count_what_it_read_meanwhile() {
+    let mut site = Site::new(&first_rules());
+    site.writer.keep_state(&Requests { term: Some(Term(1)), ..Requests::default() });
+    site.take(r#"{"first": 900, "x": 20}"#);
+    site.pass(20_000);
+    super::rules::install(&mut site, MEAN_OF_X);
+    assert_ne!(site.window(), (vec![1, 900], None), "it counts what it has read by the old path");
+}
