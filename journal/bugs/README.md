@@ -13,7 +13,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [The checker takes a page for its alert's state](checker-takes-a-page-for-its-alerts-state.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
-- [A healthy customer pages because a full site has turned its records away](full-site-pages-a-healthy-customer.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
 - [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
 - [A takeover starts `keep_firing_for` again](keep-firing-outlasts-a-takeover.md)
@@ -24,10 +23,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
 - [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
-- [The only site that is up is not heard if its clock is slow](only-site-up-with-a-slow-clock-is-not-heard.md)
 - [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
-- [A paused site pages as it returns](paused-site-pages-as-it-returns.md)
-- [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
 - [After a restore, a key pages by a limit that had been loosened](restored-row-pages-falsely.md)
@@ -46,6 +42,7 @@ Each file argues that the product cannot tell two cases apart. They still harm u
 - [A leader whose `POST` alone fails at a webhook is replaced late](leader-whose-posts-fail-is-replaced-late.md)
 - [A log format's last variable took in the rest of the line](log-format-last-variable-takes-the-rest.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](long-outage-doubts-a-new-wait.md)
+- [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A webhook that takes over a second no longer gets one page at a time](slow-webhook-gets-several-requests.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](tail-resends-a-rewritten-log.md)
@@ -227,6 +224,7 @@ Where a fix left a case open, the known issues list that too.
 - [A fresh event stream left out groups that fire, just after a takeover](fresh-stream-omits-firing-groups.md)
 - [A site never recovers from a full Btrfs disk](full-btrfs-wedges-site.md)
 - [A full disk and a restart made a site drop its checkpoint](full-disk-and-restart-forget-a-silent-key.md)
+- [A healthy customer paged because a full site had turned its records away](full-site-pages-a-healthy-customer.md)
 - [A key's page resolves when its failures move to a full site](full-site-resolves-page.md)
 - [The fuzz targets do not compile](fuzz-targets-compile.md)
 - [After a gap in the history, a new leader could tell Alertmanager of a finished incident as new](gap-pages-a-finished-incident.md)
@@ -377,6 +375,7 @@ Where a fix left a case open, the known issues list that too.
 - [One slow clock sets a new fleet's time for good](one-slow-clock-sets-a-new-fleets-time-for-good.md)
 - [Going from one coordinator to three during an incident left its page open at a webhook](one-to-three-strands-webhook-page.md)
 - [The only site that was up never paged if its clock was fast](only-site-up-with-a-fast-clock-never-pages.md)
+- [The only site that was up was not heard if its clock was slow](only-site-up-with-a-slow-clock-is-not-heard.md)
 - [Anyone who could reach a port could fill its connections](open-ports.md)
 - [Other JSON passes for an empty OTLP request](other-json-passes-for-otlp.md)
 - [An OTLP backlog counted as new if its records had only an observed time](otlp-backlog-counts-as-new.md)
@@ -400,6 +399,7 @@ Where a fix left a case open, the known issues list that too.
 - [Keys that fit into a query do not fit with their past ticks](past-ticks-overfill-a-query.md)
 - [A coordinator that woke from a pause paged for a rate of 0](pause-pages-for-no-data.md)
 - [A leader whose own reads were slow could page after a pause in which it was replaced](paused-leader-with-slow-reads-pages.md)
+- [A paused site paged as it returned](paused-site-pages-as-it-returns.md)
 - [A paused standby kept a hole in its charts](paused-standby-keeps-a-hole-in-its-charts.md)
 - [A query that overtook the names of its keys was dropped](query-overtakes-its-names.md)
 - [Raising `max_groups` made a failing key SAFE until the next heartbeat](raised-bound-is-safe-until-the-next-heartbeat.md)

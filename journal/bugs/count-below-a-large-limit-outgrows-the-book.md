@@ -1,7 +1,7 @@
 # A total that fires below a large limit outgrows the leader's book
 
 **Open.** With `rate()` below 10 over five minutes, by customer, 800 sites reach the bound of 32 million statements at about 200,000 customers. The rule is then UNCERTAIN with `too_many_groups`,
-and the keys that were left out page nobody. `rules check` warns of it. A limit that one site can vouch for, such as `count()` below 1, takes 0.3 million statements for 100,000.
+and the keys that were left out page only if their records all but stop. `rules check` warns of it. A limit that one site can vouch for, such as `count()` below 1, takes 0.3 million statements for 100,000.
 
 ## The measurement
 
@@ -15,7 +15,15 @@ and the keys that were left out page nobody. `rules check` warns of it. A limit 
 A key with a few records at one site and none elsewhere fires. That site cannot tell it from a key that has plenty elsewhere, so it must mention both. The bytes for that cannot be avoided.
 The leader's memory could: once a few sites lend for a key, it needs nothing of the others.
 
-## What would mend it
+## What was mended
+
+Credit went to a site's heaviest and oldest keys, so a customer's claim grew weaker as its traffic failed. Under a low total, a key whose records at a site have halved four times now counts as the heaviest.
+One site's word is enough, since the leader then asks the others. `a_key_that_the_book_has_no_room_for_pages_when_its_records_stop` shows it. It takes no more statements.
+A site that restarts forgets what its keys had weighed. A key that was never large, or that sinks only a little under the limit, still pages nobody.
+
+To let all keys take turns at the credit would find those too. It was not built: each key that fires is then stated at every site with no credit, so the bound on the leader's memory would be gone.
+
+## What would mend the rest
 
 A mode in which a site says nothing of a key that others lend for. It would be the first directive that can cause a wrong status: if the lenders lose their disks or leave the fleet, nobody mentions the key.
 So each such event, and each new stream, would have to end the mode at every site. It was not built.

@@ -5,6 +5,7 @@ The site has added that minute up and its log no longer reaches it, so every nod
 
 So the rule is UNCERTAIN with `short_log`, and pages on the rest of its window, as [the reference](../../docs/reference/editing.md#what-an-edit-keeps) says. `a_keyed_window_that_starts_inside_a_longer_pane_says_that_it_is_short` shows that the doubt comes and ends.
 Letting the day's rule [decide meanwhile](../edits.md#make-before-break) would hide the doubt, but only by putting the edit off for 50 minutes in which the shorter window pages nobody.
+`a_keyed_window_that_is_shortened_to_finer_steps_is_never_in_doubt` is expected to fail.
 
 ## Before that
 

@@ -28,6 +28,7 @@ two bytes, once for each exception in a stream. Giving them all in the start of 
 the leader has ample room. Every site gets one order when the room gets scarcer, which happens at most twice in two minutes. The leader's table can hold 630,000 keys where it held 270,000, but only if a flood passes for old keys too.
 
 **What is left.** Age is the only evidence. Keys that an attacker keeps calm at a site and fails later are as old as customers of the same age, and share the second room with them, site by site.
+`a_customer_fires_although_older_and_heavier_made_up_keys_have_the_credit` is expected to fail.
 
 **Review.** In stories, floods came healthy to one, two or all three sites, and failed 3 or 40 s later, with and without a takeover. The old keys fired in time after a flood of one wave, and after any flood at other sites.
 A flood of three waves at their own site [kept them from firing](flood-in-waves-takes-the-room-of-old-keys.md). With real processes, one coordinator and one site ran the release before, through floods, storms and three changes of leader.

@@ -6,4 +6,6 @@
 
 **Cause, by reading.** [The bound on decoding](small-bodies-of-empty-records-take-gigabytes.md) charges 8 bytes for each declared field of each record, present or not.
 
-No fix has been tried yet, and no test shows it.
+**What was weighed.** The charge is true, since a batch has a full column for each field. To let one body past it would undo the bound. The mend is to leave out a column that has no value, which every reader of a batch would have to allow for. It was not built, and the changelog has the step for an upgrade.
+
+**Test.** `a_body_within_its_limits_is_taken_however_many_fields_its_records_lack` is expected to fail.

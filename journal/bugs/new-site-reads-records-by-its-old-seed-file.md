@@ -20,3 +20,5 @@ Their rules say `lacks_field` for a window, and the others lose nothing but a ch
 A retired site that is added again does the same, if the process that returns had been turned away. `a_retired_site_that_returns_reports_no_field_whose_path_was_edited_meanwhile` shows it.
 
 **What is left.** A retired site that restarts just as it is added, and a member that is cut off during an edit of a `path`, count their records like ones from before that edit. Neither is told when the edit was made, so neither can say which records came after it.
+The seed's cure would take the field from whole segments and discard the checkpoint, so a short absence would cost a member its long windows. Nothing finer was built.
+`a_member_that_learns_late_of_a_new_path_does_not_count_what_it_read_meanwhile` is expected to fail.

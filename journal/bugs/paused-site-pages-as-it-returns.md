@@ -1,11 +1,15 @@
-# A paused site pages as it returns
+# A paused site paged as it returned
 
-**Open.** A tester of the core's fixes found it, with the script `paused_site_pages_as_it_returns`.
+**Fixed.** A tester of the core's fixes found it, with the script `paused_site_pages_as_it_returns`. A tester of the connectors saw a site that woke take its live `tail` for down.
 
-**How it shows.** A site is paused for longer than the window, and its shipper retries everything. As it returns, low totals with no `for` page, and resolve a second later. Its open page can likewise resolve and come again.
+**How it showed.** A site was paused for longer than the window, and its shipper retried everything. As it returned, low totals with no `for` paged, and resolved a second later. Its open page could likewise resolve and come again.
+After a pause of 6 s, its rules said `source_down` for a second, and a ticket opened.
 
-**Cause, by reading.** Shippers get their second to catch up only after a site's process has started.
+**Cause.** Shippers got their second to catch up only after a site's process had started. And a site counted its own pause toward a source's silence.
 
-**A fix to try.** Give it to any returning site whose sums are under its stand-in's. None has been tried.
+**Fix.** The leader gives that second to any site that returns with smaller sums. A site leaves its own pause out of a source's silence, and reports [a gap that does not grow](site-restart-pages-before-its-shipper-catches-up.md) until it hears that source.
 
-**Test.** `a_paused_site_pages_nobody_before_its_shippers_have_caught_up` is expected to fail.
+**Tests.** `a_paused_site_pages_nobody_before_its_shippers_have_caught_up`, `a_paused_site_resolves_no_page_before_its_shippers_have_caught_up` and `a_site_that_wakes_lacks_a_sources_input_and_does_not_take_it_for_down`.
+Eight pauses of real sites then gave no `source_down`. The first tester's script was not run again.
+
+**Cost.** The leader cannot tell a pause from a cut link. So a true change that a returning site brings by its smaller sums is up to a second later.

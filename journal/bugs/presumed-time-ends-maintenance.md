@@ -1,7 +1,11 @@
 # A lone coordinator's fast clock ends a maintenance for a moment
 
-**Open.** The simulator found it at e110ca23, with seed 73 of `--clocks`.
+**Limit.** The simulator found it at e110ca23, with seed 73 of `--clocks`.
 
-**How it shows.** A lone coordinator reboots 97 days ahead, and leads by that time. It calls a site on maintenance missing until it hears a site, so a status is 0.7 s late.
+**How it shows.** A lone coordinator reboots 97 days ahead, and leads by that time. Until it hears a site it calls all five missing, where one is on maintenance. The status is UNCERTAIN either way, and names one site too many for 0.7 s.
+The first site's reading puts the time right within 50 ms, and the maintenance is still in the store.
 
-It has not been seen on real processes. [The fix for two other seeds](one-fast-coordinator-sets-a-rebooted-fleet.md) does not claim it. The plan `presumed-time-ends-maintenance` is expected to fail, and does under 1 of its 12 timings.
+**Why it has no fix.** A coordinator with a right clock that was down for 97 days has the same store, the same clock and no message. It must name that site as missing.
+To keep every maintenance going until a site is heard would be wrong for that one, for as long as all sites are down. To give no status would break the promise of UNCERTAIN.
+
+**Test.** The plan `presumed-time-ends-maintenance` is expected to fail, and does under 1 of its 12 timings.

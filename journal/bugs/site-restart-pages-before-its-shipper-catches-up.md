@@ -10,4 +10,10 @@
 
 **Test.** `a_restarted_site_neither_pages_nor_resolves_before_its_shippers_have_found_it`.
 
-**Cost.** Such a change is up to a second later. If a shipper takes longer to retry, a low total is FIRING, but [its page waits](../absent-sites.md#input-that-no-status-counts). A live page can then still resolve and come again.
+**Cost.** Such a change is up to a second later. If a shipper takes longer to retry, a low total is FIRING, but [its page waits](../absent-sites.md#input-that-no-status-counts).
+
+**A slow source.** A site that was away for longer than a source may be silent reports a gap that does not grow, until it hears that source. `tail` speaks only once it has caught up.
+Such a gap holds a page and withholds a low total's, and makes no calm rule UNCERTAIN. `a_restarted_site_waits_for_the_same_sources` shows the gap.
+
+**What is left.** Behind a shipper that names no source and takes over a second, a live page can still resolve and come again. `a_restarted_site_resolves_no_page_before_a_slow_shipper_has_found_it` is expected to fail.
+Such a site looks just like one whose failure has ended, and that one is owed SAFE and its resolution within 3 s. No longer wait was built.

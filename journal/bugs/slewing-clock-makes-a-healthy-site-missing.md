@@ -12,4 +12,7 @@
 
 **Tests.** `a_clock_that_ntp_slews_as_fast_as_it_can_keeps_the_fleets_time`, which has moved to the steady clock and allows 40 ms where it allowed 300, and the two beside it. The scripts slew by a preloaded library. No real NTP daemon was run.
 
-**Cost.** Three more readings of the kernel's clocks for each reading of the time. A slew that is large beside the machine's uptime raises the mean correction, and is left out only in part.
+**Cost.** Three more readings of the kernel's clocks for each reading of the time.
+
+**Soon after boot,** a slew raised the mean correction, and was left out only in part. The mean now counts only once it is within a tenth of the present correction. `a_slew_soon_after_boot_does_not_pass_for_a_bad_crystal` shows it.
+So a crystal that is over 500 parts per million off is allowed for only once NTP has run for nine tenths of the uptime. A slew that has lasted as long looks just like it.

@@ -10,8 +10,8 @@
 
 **Test.** `a_field_that_is_steadily_too_large_is_lacking_only_for_the_rules_that_cannot_read_it`.
 
-**Cost.** One pass over the column for each bound, and a copy of a batch that has such a number. A checkpoint lists the further histories behind the old ones.
+**Cost.** One pass over the column for each bound, and the rule's `where` again for a batch that has such a number. A checkpoint lists the further histories behind the old ones.
 
 **What failed.** At first every record counted, so large numbers outside a rule's `where` blinded it. A tester of the fixes showed that with `large_numbers_outside_where_blind_a_rule`.
-Now only those count that the rule would take with a smaller number: `a_large_number_matters_only_in_the_records_that_its_rule_counts`.
-A `where` that leaves such numbers out by their size, as `bytes < 5000000` does, still blinds the rule. No test shows that.
+Now only those count that pass the rule's `where`: `a_large_number_matters_only_in_the_records_that_its_rule_counts`.
+The next attempt tested them with the largest number that fits. So `bytes < 5000000` still blinded the rule, and `bytes > 5000000` left it SAFE. The test now goes by the true number: `a_where_goes_by_the_true_size_of_a_number_that_is_too_large`.

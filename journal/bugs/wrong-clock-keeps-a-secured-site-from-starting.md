@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What is left.** A coordinator, a new site or one that has rebooted has no other time as it starts. It still exits, and now says that the clock may be wrong. Going by the time of its last stop was tried and taken out, because that lets in any certificate that has ended since.
+So does going by the start of its own certificate, or asking a coordinator, since the holder of an old certificate would name an old time. Such a node can therefore trust no link.
+A site could still take records meanwhile, which was not built. `a_new_site_starts_although_its_wall_clock_is_behind_the_start_of_its_certificate` is expected to fail.
