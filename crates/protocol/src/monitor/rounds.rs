@@ -249,6 +249,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let (cadence, old) = (self.subject.cadence, self.cover.take());
         let last = old.as_ref().map(|cover| cover.tick);
         if last < Some(round.tick) {
+            last.into_iter().for_each(|last| self.note_lost_ticks(now, last, round.tick));
             // An earlier leader may have left calm keys open for as long as the sites keep their past.
             let back = |ticks| (round.tick - ticks).max(self.subject.watched_since.min(round.tick));
             self.keys

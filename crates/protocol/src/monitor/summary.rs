@@ -1,9 +1,9 @@
-//! What all the keys of a monitor come to, and for how long its statuses may be served.
+//! What all the keys of a monitor come to.
 
 use std::sync::Arc;
 
 use super::watches::Mark;
-use super::{Monitor, Prover, Scope, Summary, Validity};
+use super::{Monitor, Prover, Scope, Summary};
 use crate::{Cut, Reason};
 
 impl<P: Prover + ?Sized> Monitor<P> {
@@ -125,11 +125,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             });
         }
         let Some(cover) = self.cover.as_ref().filter(|cover| cover.first.is_none()) else { return };
-        let of_keys =
-            self.keys.all_right_through(self.summary.as_ref().is_some_and(|summary| summary.is_whole));
-        let right_through = of_keys.map_or(cover.tick, |tick| tick.min(cover.tick));
-        let until_unix_ms = right_through.end_ms() + self.subject.cadence.deadline_ms;
-        let validity = Some(Validity { until_unix_ms, checked_through: cover.tick });
+        let validity = Some(self.validity_under(cover));
         self.validity = if is_held { self.validity.min(validity) } else { validity };
     }
 }

@@ -276,9 +276,8 @@ fn a_wait_is_carried_through_the_ticks_before_a_sites_return_with_no_query() {
     assert_eq!(late, on_time);
 }
 
-/// No key that was calm at 3.1 s can fire yet. See journal/bugs/keyed-rules-fall-behind-at-the-target.md.
+/// No key that was calm at 3.1 s can fire yet.
 #[test]
-#[should_panic(expected = "no status")]
 fn a_slow_rule_is_served_while_the_keys_of_a_storm_are_being_cut() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'")).without_policy();
     stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
@@ -287,6 +286,50 @@ fn a_slow_rule_is_served_while_the_keys_of_a_storm_are_being_cut() {
     (0..3).for_each(|site| stage.set(site, "c0", [90, 90]));
     crawl_until(&mut stage, 3_000, 25.0);
     assert!(progress(&mut stage).is_served, "no status");
+}
+
+/// Lets the leader crawl or run until then, and gives the last time at which it served a key with this status.
+fn last_served_as(stage: &mut Stage, status: &str, step_ms: u64, seconds: f64) -> f64 {
+    let mut last = 0.0;
+    while let end = (stage.first().1.wall_ms - START_MS + step_ms) as f64 / 1e3
+        && end <= seconds
+    {
+        crawl_until(stage, step_ms, end);
+        last = if stage.answer_for("acme") == Some(status) { end } else { last };
+    }
+    last
+}
+
+#[test]
+fn a_slow_rule_in_an_endless_round_is_served_only_until_a_key_can_be_due_to_change() {
+    for (errors, status, deadline) in [([0, 900], "SAFE", 30.0 + 20.0), ([900, 0], "FIRING", 20.0)] {
+        let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '30s'")).without_policy();
+        stage.set_bounds(Bounds { slice: 1, ..Default::default() });
+        stage.set(0, "acme", [1_000, errors[0]]);
+        stage.run_to(49.0);
+        stage.set(0, "acme", [1_000, errors[1]]);
+        (0..100).for_each(|nth| stage.set(1, &format!("c{nth}"), [1_000, 900]));
+        let last = last_served_as(&mut stage, status, 3_000, 130.0);
+        assert!((49.0 + deadline / 2.0..=49.0 + deadline).contains(&last), "{status} until {last}");
+    }
+}
+
+/// The key turns at 16.7 s, and its wait can begin only at the oldest tick that the sites still have at 25 s.
+#[test]
+fn a_status_is_not_served_past_its_deadline_because_its_wait_began_late() {
+    for (wait, errors, old, new) in
+        [("for", [0, 900], "SAFE", "FIRING"), ("keep_firing_for", [900, 0], "FIRING", "SAFE")]
+    {
+        let mut stage = Stage::keyed(1, &format!("{ERRORS}{wait} = '9s'"));
+        stage.set(0, "acme", [1_000, errors[0]]);
+        stage.run_to(16.7);
+        stage.set(0, "acme", [1_000, errors[1]]);
+        stage.run_to(17.0);
+        work_until(&mut stage, 25.0);
+        let last = last_served_as(&mut stage, old, 50, 35.0);
+        assert!((25.5..=16.7 + 9.0 + 3.0).contains(&last), "{old} until {last}");
+        assert_eq!(stage.answer_for("acme"), Some(new));
+    }
 }
 
 #[test]

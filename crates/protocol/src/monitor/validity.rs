@@ -1,0 +1,61 @@
+//! For how long a monitor's statuses may be served: until the deadline of the first change that can have come due unseen.
+
+use std::ops::RangeInclusive;
+
+use super::watches::Mark;
+use super::{Cover, Monitor, Prover, Validity};
+use crate::{Now, TICK_MS, Tick};
+
+/// Judged ticks that a late leader has passed and that sites no longer have, with the first that they still do. A wait that
+/// begins at the last of these may truly have begun at the first.
+pub(super) type LostTicks = RangeInclusive<Tick>;
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    pub(super) fn validity_under(&self, cover: &Cover) -> Validity {
+        let is_whole = self.summary.as_ref().is_some_and(|summary| summary.is_whole);
+        let of_keys =
+            self.keys.all_right_through(is_whole).into_iter().chain(self.late_waits_right_through());
+        let right_through = of_keys.fold(cover.tick + self.ticks_of_grace(), Tick::min);
+        let until_unix_ms = right_through.end_ms() + self.subject.cadence.deadline_ms;
+        Validity { until_unix_ms, checked_through: cover.tick }
+    }
+
+    /// For how long after a whole round of a slow keyed rule no key that has yet to begin a wait can end one. A round may
+    /// close ahead of some replies, so a key may have crossed a round earlier.
+    fn ticks_of_grace(&self) -> u64 {
+        let (rule, cadence) = (self.rule(), self.subject.cadence);
+        let is_certain =
+            self.summary.as_ref().is_some_and(|it| it.is_whole && it.reason.is_none() && !it.lacks_keys);
+        let recovery_ms = if self.keys.any(Mark::ShownAcross) { rule.keep_firing_for_ms } else { u64::MAX };
+        let wait = (rule.for_ms.min(recovery_ms) / TICK_MS).min(cadence.backlog_ticks());
+        if is_certain && self.past.cause().is_none() { wait.saturating_sub(cadence.interval) } else { 0 }
+    }
+
+    /// A round of all keys at `tick` follows one at `last`.
+    pub(super) fn note_lost_ticks(&mut self, now: Now, last: Tick, tick: Tick) {
+        let (rule, cadence) = (self.subject.names.rule(), self.subject.cadence);
+        let longest_wait = rule.for_ms.max(rule.keep_firing_for_ms).div_ceil(TICK_MS);
+        self.lost_ticks.retain(|lost| last < *lost.end() + longest_wait);
+        let oldest_kept = (cadence.judged_at(now.tick() - 1) - cadence.past * cadence.interval).min(tick);
+        if rule.is_keyed() && cadence.next(last) < oldest_kept {
+            self.lost_ticks.push(cadence.next(last)..=oldest_kept);
+        }
+    }
+
+    /// The last tick at which no wait that began late can have been due to end. Only waits that end soon can matter.
+    fn late_waits_right_through(&self) -> Option<Tick> {
+        let length = |lost: &LostTicks| lost.end().since(*lost.start()) + self.subject.cadence.interval;
+        let soon = self.keys.round() + self.ticks_of_grace() + self.lost_ticks.iter().map(length).max()?;
+        let if_late = |(slot, end): (_, Tick)| {
+            let wait_ms = if self.keys.must_recover(slot) {
+                self.rule().keep_firing_for_ms
+            } else {
+                self.rule().for_ms
+            };
+            let since = end - wait_ms.div_ceil(TICK_MS);
+            let lost = self.lost_ticks.get(self.lost_ticks.partition_point(|lost| *lost.end() < since))?;
+            lost.contains(&since).then(|| end - length(&(*lost.start()..=since)))
+        };
+        self.keys.wait_ends(soon).filter_map(if_late).min()
+    }
+}
