@@ -141,3 +141,25 @@ fn a_site_that_sends_more_statements_than_it_may_is_missing_and_hides_no_crossin
     stage.run(120_000);
     assert_eq!(stage.answer_for("acme"), Some("FIRING"));
 }
+
+/// The store has the same rows of a missing site as the leader has made, so their bytes count its work.
+#[test]
+fn a_site_that_leaves_costs_nothing_for_the_calm_keys_that_it_never_had() {
+    let stored_bytes = |keys| {
+        let mut stage = Stage::keyed(1, crate::floods::ERRORS);
+        stage.keeps_marks = true;
+        stage.run(5_000);
+        for nth in 0..keys {
+            stage.set(0, &format!("c{nth}"), [100, 100]);
+            stage.set(1, &format!("c{nth}"), [100_000, 0]);
+        }
+        stage.run(3_000);
+        (0..2).for_each(|site| stage.customers[site].clear());
+        stage.stop(2);
+        stage.run(25_000);
+        assert_eq!(stage.look_up(&["acme"]).unwrap().missing_sites, ["site-2"]);
+        stage.back_up().last_sums.len()
+    };
+    let (few, many) = (stored_bytes(10), stored_bytes(2_000));
+    assert!(many <= few, "{many} bytes, against {few}");
+}

@@ -52,7 +52,7 @@ impl LedgerProver {
 
     /// In statements.
     pub(super) fn cost_of_last_word(&self, site: SiteId) -> usize {
-        self.book.held_by(site) + self.named.len()
+        self.book.held_by(site) + self.named.count_of_note()
     }
 
     /// A guess at a site's sums from its floor under a key that fires. What it last pushed says nothing once it has begun to
@@ -124,10 +124,9 @@ impl LedgerProver {
                 |id: &KeyId| stated.terms.pushes_all || self.book.pushers(self.hashing.bucket(*id))(site);
             let without = self
                 .named
-                .after(None)
+                .of_note()
                 // Where silence matters, a word that has all of a site's keys says so.
                 .take_while(|_| !(with_totals && stated.terms.pushes_all))
-                .map(|(id, _)| id)
                 .filter(|id| pushes(id) && self.row_at(site, *id).is_none());
             let without = Vec::from_iter(without.map(|id| (id, no_sums.clone())));
             // A site learns of its loss from the leader, and takes its first sums for complete.

@@ -396,6 +396,7 @@ impl Prover for LedgerProver {
     fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
         self.find_latecomers(now, scope);
         let round = self.go_on(now, &scope.without(&self.latecomers), keys)?;
+        self.named.note_told(round.findings.iter().map(|(slot, _)| *slot));
         Some(Round { latecomers: self.latecomers.clone(), ..round })
     }
 
@@ -526,7 +527,9 @@ impl Prover for LedgerProver {
     }
 
     fn slot_for(&mut self, key: Option<&GroupKey>) -> Slot {
-        self.named.insert(key.expect("the alerts of a keyed rule have keys"), self.tick)
+        let slot = self.named.insert(key.expect("the alerts of a keyed rule have keys"), self.tick);
+        self.named.note_told([slot]);
+        slot
     }
 
     fn key(&self, slot: Slot) -> Option<&GroupKey> {

@@ -4,11 +4,16 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
 
+use fixedbitset::FixedBitSet;
+use itertools::Either;
 use safezone_rules::GroupKey;
 
 use crate::Tick;
 use crate::message::ledger::{Hashing, KeyId};
 use crate::monitor::Slot;
+
+/// With more names than this, it costs too much to look for each at every site that leaves.
+const FEW_NAMES: usize = 256;
 
 #[derive(Clone, Debug)]
 struct Name {
@@ -24,11 +29,19 @@ pub(super) struct Named {
     by_slot: Vec<Option<Name>>,
     slots: BTreeMap<KeyId, Slot>,
     free: Vec<Slot>,
+    /// The slots that the kernel has had. Most names are only asked for ahead, in case an open key is across.
+    told: FixedBitSet,
 }
 
 impl Named {
     pub fn new(hashing: Hashing) -> Self {
-        Self { hashing, by_slot: Vec::new(), slots: BTreeMap::new(), free: Vec::new() }
+        Self {
+            hashing,
+            by_slot: Vec::new(),
+            slots: BTreeMap::new(),
+            free: Vec::new(),
+            told: FixedBitSet::new(),
+        }
     }
 
     pub fn insert(&mut self, key: &GroupKey, tick: Tick) -> Slot {
@@ -68,6 +81,25 @@ impl Named {
         self.slots.range((last.map_or(Unbounded, Excluded), Unbounded)).map(|(id, slot)| (*id, *slot))
     }
 
+    /// The kernel is given these slots.
+    pub fn note_told(&mut self, slots: impl IntoIterator<Item = Slot>) {
+        self.told.extend(slots);
+    }
+
+    /// The keys that have an alert or lately had one, and any others while names are few.
+    pub fn of_note(&self) -> impl Iterator<Item = KeyId> {
+        if self.len() <= FEW_NAMES {
+            Either::Left(self.slots.keys().copied())
+        } else {
+            Either::Right(self.told.ones().map(|slot| self.id(slot)))
+        }
+    }
+
+    /// How many those are.
+    pub fn count_of_note(&self) -> usize {
+        if self.len() <= FEW_NAMES { self.len() } else { self.told.count_ones(..) }
+    }
+
     /// Forgets the names that have not been of use since `before`. Those that pass a test are of use at `tick`.
     pub fn sweep(&mut self, before: Tick, tick: Tick, is_used: impl Fn(KeyId, Slot) -> bool) {
         self.slots.retain(|id, slot| {
@@ -77,6 +109,9 @@ impl Named {
             if !stays {
                 self.by_slot[*slot] = None;
                 self.free.push(*slot);
+                if self.told.contains(*slot) {
+                    self.told.remove(*slot);
+                }
             }
             stays
         });
