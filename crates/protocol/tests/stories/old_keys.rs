@@ -142,3 +142,19 @@ fn hundreds_of_old_keys_fire_in_time_although_a_flood_in_waves_has_filled_the_or
     (0..400).for_each(|nth| stage.set(2, &format!("zz-{nth}"), [200, 100]));
     assert_eq!(firing(&stage.run(3_000)), 400, "the old keys were late");
 }
+
+/// See journal/bugs/flood-elsewhere-hides-old-hosts.md.
+#[test]
+#[should_panic(expected = "made-up keys have crowded it out")]
+fn a_customer_fires_although_older_and_heavier_made_up_keys_have_the_credit() {
+    let mut stage = Stage::keyed(1, "value = 'sum(status >= 500)'\nabove = 300\n");
+    stage.set_bounds(with_little_credit());
+    stage.run(15_000);
+    // Each is just over the site's share of the limit, so it takes a statement and is never asked for.
+    (0..200).for_each(|nth| stage.set(2, &junk(nth, 0), [1_000, 60]));
+    stage.run(15_000);
+    stage.set(2, "newer", [400, 400]);
+    stage.run(3_000);
+    assert_ne!(stage.answer_for("newer"), Some("SAFE"));
+    assert_eq!(stage.answer_for("newer"), Some("FIRING"), "made-up keys have crowded it out");
+}
