@@ -180,6 +180,22 @@ async fn revoking_covers_the_certificates_from_before_a_renewal() {
     Hub::start(&pki.of("hub")).refusal(&thief, site("east")).await;
 }
 
+#[tokio::test]
+async fn the_newest_revocation_list_counts_wherever_it_stands_in_its_file() {
+    let mut pki = Pki::new();
+    let file = pki.0.node_dir("hub").join("revoked.pem");
+    let old = std::fs::read_to_string(&file).unwrap();
+    let east = pki.of("east");
+    pki.0.revoke(&["east".into()]).unwrap();
+    let new = std::fs::read_to_string(&file).unwrap();
+    for lists in [format!("{new}{old}"), format!("{old}{new}")] {
+        std::fs::write(&file, lists).unwrap();
+        let hub = Hub::start(&pki.of("hub"));
+        hub.refusal(&east, site("east")).await;
+        assert!(hub.dial(&pki.of("west"), site("west")).await.is_ok());
+    }
+}
+
 #[test]
 fn a_renewal_that_fails_lists_no_new_date_for_a_certificate_that_it_did_not_write() {
     let mut pki = Pki::new();
