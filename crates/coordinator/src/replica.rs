@@ -139,8 +139,15 @@ impl Replica {
         }
     }
 
+    pub(crate) fn has_lost_every_rule(&self) -> bool {
+        let stored = self.store.stored();
+        stored.lineage.lost.is_some() && stored.rules.set.rules().is_empty()
+    }
+
     fn why_no_lease(&self) -> &'static str {
-        if self.peers.len() > 1 {
+        if self.has_lost_every_rule() {
+            "the store has lost edits, and has no rules; run `safezone store restore` with the last saved folder against a coordinator's own URL, or `safezone store confirm`"
+        } else if self.peers.len() > 1 {
             "this replica has no read lease from a leader, which needs a majority of the coordinators; ask again, or ask another"
         } else {
             "this coordinator has no read lease yet; if its store is empty or its clock is wrong, it must first hear a site; ask again"

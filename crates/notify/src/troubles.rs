@@ -139,9 +139,14 @@ impl Inspector {
         let mut troubles = Troubles { absent_sites, ..Troubles::default() };
         let rules: HashMap<_, _> = stored.rules.set.rules().iter().map(|rule| (&rule.name, rule)).collect();
         let new_until_ms = self.date_rules(now_ms, stored.rules.set.rules());
+        let behind = stored.lineage.lost.map(|(site, _)| Reason::StoreBehind(site));
+        if let Some(reason) = behind.as_ref().filter(|_| rules.is_empty()) {
+            let evidence = Evidence::in_words(format!("No rule is running: {}", explain(reason, &[])));
+            let alert = Alert::new(Kind::Uncertain, labels::of_kind(Kind::Uncertain), now_ms, evidence);
+            troubles.add(Trouble::seen(alert, 0));
+        }
         for RuleView { name, reason, .. } in &health.view.rules {
             // A rule that fires names no reason, but the store must be mended all the same.
-            let behind = stored.lineage.lost.map(|(site, _)| Reason::StoreBehind(site));
             let (Some(rule), Some(reason)) = (rules.get(name), reason.as_ref().or(behind.as_ref())) else {
                 continue;
             };

@@ -110,7 +110,7 @@ impl PagingState {
         let Some(rule) = labels.get("rule").and_then(|name| self.rule(name)) else {
             let mut sites = stored.fleet.sites.iter().filter(|site| labels.get("site") == Some(&site.name));
             let is_its = |site| Kind::OF_SITES.iter().any(|&kind| labels == labels::of_site(kind, site));
-            return ticket(has_our_name && sites.any(is_its));
+            return ticket(has_our_name && (sites.any(is_its) || labels == labels::of_kind(Kind::Uncertain)));
         };
         // Two fleets can have one name by default, so only all the labels together show that an alert is ours.
         let may_have_our_name = has_our_name || fleet.is_none();

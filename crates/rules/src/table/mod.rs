@@ -115,6 +115,21 @@ impl Table {
         check_columns(&table.columns).map(|()| table)
     }
 
+    /// The same rows, which also have the columns that only `other` has, and their keys' cells there.
+    pub fn widened_by(&self, other: &Self) -> Result<Self, String> {
+        let Self { columns, .. } = self.with_columns(other.columns[1..].iter().map(String::as_str))?;
+        let added =
+            Vec::from_iter(columns[self.columns.len()..].iter().filter_map(|name| other.column(name)));
+        let mut text = String::new();
+        for row in self.rows() {
+            let others = other.row(row.key());
+            let cells = (1..self.columns.len()).map(|place| row.cell(place));
+            let cells = cells.chain(added.iter().map(|place| others?.cell(*place)));
+            Row::write([row.key()].into_iter().chain(cells.map(Option::unwrap_or_default)), &mut text)?;
+        }
+        Self::of_rows(columns, &Vec::from_iter(Row::all_in(&text)))
+    }
+
     /// The same table in which a key has these cells and no others, or with `None` no row. It gains any column that it lacks.
     pub fn with_row(&self, key: &str, cells: Option<&BTreeMap<String, String>>) -> Result<Self, String> {
         let mut table = self.with_columns(cells.into_iter().flat_map(BTreeMap::keys).map(String::as_str))?;

@@ -340,3 +340,65 @@ async fn an_alert_that_the_backup_lacks_is_not_safe_although_every_site_has_rest
     post(200, 1_000).await;
     until(&cluster, "errors", "status", "SAFE").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_store_that_begins_with_no_rules_opens_a_ticket_and_says_why() {
+    let (receiver, received) = start_receiver().await.unwrap();
+    let spec =
+        Spec { coordinator_flags: vec!["--webhook".into(), receiver], ..Spec::new(BINARY, "# None.\n", 1) };
+    let mut cluster = Cluster::start(spec).await.unwrap();
+    edit(&cluster).await;
+    let saved = cluster.dir().join("saved").display().to_string();
+    run(&cluster, &["store", "save", &saved]);
+    cluster[COORDINATOR].kill();
+    fs::remove_dir_all(&cluster[COORDINATOR].entry.data).unwrap();
+    cluster.spawn(COORDINATOR).unwrap();
+    let until_ticket = async |state: &str| {
+        let is_it = |page: &Value| {
+            let labels = &page["alert"]["labels"];
+            page["state"] == state && labels["alertname"] == "SafezoneUncertain" && labels["rule"].is_null()
+        };
+        let heard = async || received.lock().unwrap().iter().any(|(_, page)| is_it(page)).then_some(());
+        wait_until(state, Duration::from_secs(60), heard).await.unwrap();
+    };
+    until_ticket("firing").await;
+    let check =
+        Command::new(BINARY).args(["status", "--check", "--url", cluster.url(COORDINATOR)]).output().unwrap();
+    assert!(!check.status.success() && format!("{check:?}").contains("store confirm"), "{check:?}");
+    run(&cluster, &["store", "restore", &saved]);
+    until_ticket("resolved").await;
+}
+
+#[tokio::test]
+async fn a_saved_folder_is_restored_over_a_renamed_column_or_changes_nothing() {
+    let rules = |key: &str, column: &str| {
+        format!(
+            "fields.{key}.type = 'string'\n[[rule]]\nname = 't'\nvalue = 'count()'\nby = ['{key}']\n\
+             table = 't'\nabove = {{ column = '{column}', default = 50 }}\n"
+        )
+    };
+    let cluster = Cluster::start(Spec::new(BINARY, rules("k", "a"), 1)).await.unwrap();
+    let [saved, file] = ["saved", "t.csv"].map(|name| cluster.dir().join(name).display().to_string());
+    let apply_table = |csv: &str| {
+        fs::write(&file, csv).unwrap();
+        run(&cluster, &["tables", "apply", "t", &file]);
+    };
+    apply_table("k,a\ng,100\n");
+    run(&cluster, &["store", "save", &saved]);
+    apply_table("k,a,b\ng,100,200\n");
+    apply(&cluster, &rules("k", "b"));
+    apply_table("k,b\ng,200\n");
+    run(&cluster, &["store", "restore", &saved]);
+    let row = cluster.get(COORDINATOR, "/v1/tables/t/rows/g").await.unwrap();
+    assert_eq!(row, serde_json::json!({"k": "g", "a": "100"}));
+    assert_eq!(cluster.get(COORDINATOR, "/v1/config").await.unwrap()["source"], rules("k", "a"));
+
+    apply(&cluster, FIRST);
+    apply_table("other,a\ng,1\n");
+    apply(&cluster, &rules("other", "a"));
+    run(&cluster, &["sites", "label", "site-0", "region=eu"]);
+    let restore =
+        Command::new(BINARY).args(["store", "restore", &saved, "--url", cluster.url(COORDINATOR)]).output();
+    assert!(format!("{restore:?}").contains("nothing was changed"), "{restore:?}");
+    assert_eq!(cluster.get(COORDINATOR, "/v1/sites/site-0").await.unwrap()["labels"]["region"], "eu");
+}

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::{Applied, RunningConfig, Sites, TableList};
-use safezone_net::ClientArgs;
+use safezone_net::{ClientArgs, ClientError};
 use safezone_rules::RuleSet;
 use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespaces_in};
 use safezone_rules::table::Table;
@@ -59,26 +59,11 @@ impl Args {
         let tables = read_tables(&self.folder.join(TABLES))?;
 
         let client = Client::new(&self.client)?;
+        let bridges = bridges(&client, &tables).await.context("nothing was changed")?;
         client.change_fleet(&fleet).await.map_err(with_doubt)?;
-        for (name, file) in &tables {
-            let applied = client.apply_table(name, file.clone().into(), false).await;
-            applied.map_err(with_doubt).with_context(|| format!("cannot apply the table {name}"))?;
-        }
-        let mut warnings = client.apply(&source, false).await.map_err(with_doubt)?.warnings;
-        let running: RunningConfig = client.get("/v1/config").await?;
-        let mut version = running.version;
-        for name in (&namespaces_in(&running.source) - &namespaces_in(&source))
-            .into_iter()
-            .filter(|it| *it != DEFAULT_NAMESPACE)
-        {
-            Applied { version, warnings, .. } =
-                client.apply_to(Some(name), "# Removed.", Some(version)).await.map_err(with_doubt)?;
-        }
-        let TableList { tables: stored, .. } = client.get("/v1/tables").await?;
-        for table in stored.iter().filter(|table| !tables.contains_key(&table.name)) {
-            client.remove_table(&table.name).await.map_err(with_doubt)?;
-            warnings = client.apply(&source, true).await?.warnings;
-        }
+        let warnings = replace_rules_and_tables(&client, &source, &tables, &bridges)
+            .await
+            .context("only a part of the folder was restored; mend the cause, and run this again")?;
         warnings.iter().try_for_each(|warning| writeln!(std::io::stderr(), "warning: {warning}"))?;
         Ok(writeln!(
             std::io::stdout(),
@@ -86,6 +71,70 @@ impl Args {
             self.folder.display()
         )?)
     }
+}
+
+/// For each saved table that the running rules cannot read, a file that both they and the saved rules can.
+async fn bridges(
+    client: &Client,
+    tables: &BTreeMap<String, String>,
+) -> anyhow::Result<BTreeMap<String, Vec<u8>>> {
+    let mut bridges = BTreeMap::new();
+    for (name, file) in tables {
+        let refusal = match client.apply_table(name, file.clone().into(), true).await {
+            Ok(_) => continue,
+            Err(refusal @ ClientError::Refused { status, .. }) if status == 400 => refusal,
+            Err(error) => return Err(error.into()),
+        };
+        let widen = async {
+            let read = |csv: &[u8]| Table::from_csv(csv, &[]).map_err(anyhow::Error::msg);
+            let both = read(file.as_bytes())?.widened_by(&read(&client.table(name).await?)?);
+            let both = both.map_err(anyhow::Error::msg)?.to_csv();
+            client.apply_table(name, both.clone().into(), true).await?;
+            anyhow::Ok(both)
+        };
+        let help = || {
+            format!(
+                "cannot apply the table {name} ({refusal}); if a running rule stands in its way, remove that first"
+            )
+        };
+        bridges.insert(name.clone(), widen.await.with_context(help)?);
+    }
+    Ok(bridges)
+}
+
+/// Gives the warnings about the outcome.
+async fn replace_rules_and_tables(
+    client: &Client,
+    source: &str,
+    tables: &BTreeMap<String, String>,
+    bridges: &BTreeMap<String, Vec<u8>>,
+) -> anyhow::Result<Vec<String>> {
+    let apply = async |name: &str, file: Vec<u8>| {
+        let applied = client.apply_table(name, file.into(), false).await;
+        applied.map_err(with_doubt).with_context(|| format!("cannot apply the table {name}"))
+    };
+    for (name, file) in tables {
+        apply(name, bridges.get(name).cloned().unwrap_or_else(|| file.clone().into())).await?;
+    }
+    let mut warnings = client.apply(source, false).await.map_err(with_doubt)?.warnings;
+    for name in bridges.keys() {
+        apply(name, tables[name].clone().into()).await?;
+    }
+    let running: RunningConfig = client.get("/v1/config").await?;
+    let mut version = running.version;
+    for name in (&namespaces_in(&running.source) - &namespaces_in(source))
+        .into_iter()
+        .filter(|it| *it != DEFAULT_NAMESPACE)
+    {
+        Applied { version, warnings, .. } =
+            client.apply_to(Some(name), "# Removed.", Some(version)).await.map_err(with_doubt)?;
+    }
+    let TableList { tables: stored, .. } = client.get("/v1/tables").await?;
+    for table in stored.iter().filter(|table| !tables.contains_key(&table.name)) {
+        client.remove_table(&table.name).await.map_err(with_doubt)?;
+        warnings = client.apply(source, true).await?.warnings;
+    }
+    Ok(warnings)
 }
 
 /// The files by their names, unless the rules or the fleet changed while they were read. The fleet's is the last, so a folder
