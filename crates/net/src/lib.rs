@@ -15,7 +15,8 @@ mod steady;
 
 pub use client::{Client, ClientArgs, ClientError, read_within};
 pub use process::{
-    daemon_shutdown_signal, init_logging, keep_time, machine_now, now, share_fleet_time, shutdown_signal,
+    daemon_shutdown_signal, init_logging, keep_time, machine_now, now, or_restart_signal, share_fleet_time,
+    shutdown_signal,
 };
 pub use security::{NodeClient, Permit, Scope, Security, SecurityArgs, Token};
 pub use steady::Slew;

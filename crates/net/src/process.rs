@@ -115,6 +115,18 @@ pub fn daemon_shutdown_signal() -> CancellationToken {
     shutdown_signal()
 }
 
+/// A token that `shutdown` cancels, and SIGUSR1 too. That signal says that the process will be started again.
+pub fn or_restart_signal(shutdown: &CancellationToken) -> CancellationToken {
+    let mut restarts = signal(SignalKind::user_defined1()).expect("SIGUSR1 can be handled");
+    let stop = shutdown.child_token();
+    let restart = stop.clone();
+    tokio::spawn(async move {
+        restarts.recv().await;
+        restart.cancel();
+    });
+    stop
+}
+
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;

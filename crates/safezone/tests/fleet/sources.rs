@@ -103,3 +103,30 @@ async fn records_of_no_weight_are_no_input() -> Result<()> {
     assert!(metrics.lines().any(|line| line.ends_with("records_accepted_total 1")), "{metrics}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scraper_that_is_stopped_for_a_restart_does_not_retire_itself() -> Result<()> {
+    let cluster = start("above = 1e6").await?;
+    let mut scraper = scrape(&cluster, &["--retire-on-stop"]).await?;
+    until_listed(&cluster, json!({"a": "up"})).await?;
+    kill_process(Pid::from_child(&scraper), Signal::USR1)?;
+    assert!(scraper.wait()?.success());
+    until_listed(&cluster, json!({"a": "stopping"})).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the dead scraper is forgotten")]
+async fn a_site_on_an_empty_disk_still_waits_for_its_dead_scraper() {
+    let mut cluster = start("above = 1e6").await.unwrap();
+    let mut scraper = scrape(&cluster, &[]).await.unwrap();
+    until_listed(&cluster, json!({"a": "up"})).await.unwrap();
+    scraper.kill().unwrap();
+    scraper.wait().unwrap();
+    until(&cluster, RULE, "/reason_code", "source_down").await.unwrap();
+    cluster[SITE].kill();
+    std::fs::remove_dir_all(&cluster[SITE].entry.data).unwrap();
+    cluster.restart(SITE).await.unwrap();
+    let is_safe = async || cluster.get(Node::Coordinator(0), RULE).await.filter(|it| it["status"] == "SAFE");
+    let safe = wait_until("the rule is SAFE", Duration::from_secs(90), is_safe).await;
+    assert!(safe.is_err(), "the dead scraper is forgotten");
+}

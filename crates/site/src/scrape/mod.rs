@@ -54,7 +54,8 @@ pub struct ScrapeArgs {
     /// What the site knows this scraper by, across restarts. The default is made of the host's name, the page and the metrics
     #[arg(long)]
     pub name: Option<String>,
-    /// On SIGTERM, have the site stop waiting for this scraper. Use it for a server that does not come back, as under an autoscaler
+    /// On SIGTERM, have the site stop waiting for this scraper. Use it for a server that does not come back, as under an autoscaler.
+    /// For a restart, stop it with SIGUSR1
     #[arg(long)]
     pub retire_on_stop: bool,
     /// The certificate of the authority that signed the exporter's
@@ -75,7 +76,9 @@ fn parse_interval(text: &str) -> anyhow::Result<u32> {
 
 /// Scrapes until SIGTERM or SIGINT, or until the site refuses in a way that asking again cannot mend.
 pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
-    let stop = safezone_net::daemon_shutdown_signal();
+    let shutdown = safezone_net::daemon_shutdown_signal();
+    let stop = safezone_net::or_restart_signal(&shutdown);
+    let is_leaving = || args.retire_on_stop && shutdown.is_cancelled();
     let mut scraper = Scraper::new(args)?;
     tracing::info!(source = scraper.source, site = scraper.site.url(), "scraping");
     let mut due = Instant::now();
@@ -84,7 +87,7 @@ pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
         let stated_ms = scraper.interval_ms;
         tokio::select! {
             done = scraper.step() => done?,
-            () = async { stop.cancelled().await; tokio::time::sleep(FAREWELL).await } => match args.retire_on_stop {
+            () = async { stop.cancelled().await; tokio::time::sleep(FAREWELL).await } => match is_leaving() {
                 true => break,
                 false => return Ok(()),
             },
@@ -93,7 +96,7 @@ pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
     }
     let farewell = timeout(FAREWELL, scraper.send(State::Stopping, scraper.metrics.last_read(), Vec::new()));
     farewell.await.unwrap_or(Ok(()))?;
-    if args.retire_on_stop {
+    if is_leaving() {
         retire(&scraper.site, &scraper.source).await?;
     }
     Ok(())

@@ -17,6 +17,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 
+use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -61,8 +62,9 @@ pub struct TailArgs {
     /// Logrotate's olddir, if that is neither in the log's directory nor beside it
     #[arg(long = "olddir", value_name = "DIR")]
     pub old_dirs: Vec<PathBuf>,
-    /// On SIGTERM, have the site stop waiting for this log. Use it for a server that does not come back, as under an autoscaler
-    #[arg(long, env = "SAFEZONE_RETIRE_ON_STOP")]
+    /// On SIGTERM, have the site stop waiting for this log. Use it for a server that does not come back, as under an autoscaler.
+    /// For a restart, stop it with SIGUSR1
+    #[arg(long, env = "SAFEZONE_RETIRE_ON_STOP", value_parser = clap::builder::BoolishValueParser::new())]
     pub retire_on_stop: bool,
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would print it as the command's help")]
@@ -71,7 +73,9 @@ pub struct TailArgs {
 
 /// Follows the log until SIGTERM or SIGINT, or until the site refuses in a way that asking again cannot mend.
 pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
-    let stop = safezone_net::daemon_shutdown_signal();
+    let shutdown = safezone_net::daemon_shutdown_signal();
+    let stop = safezone_net::or_restart_signal(&shutdown);
+    let is_leaving = || args.retire_on_stop && shutdown.is_cancelled();
     let client = args.site.client()?;
     let cannot_keep = || format!("cannot keep --state {}", args.state.display());
     let lock_file = args.state.with_added_extension("lock");
@@ -86,7 +90,7 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
         _ = heartbeat.keep_up(&caught_up) => {}
     }
     follower.save().with_context(cannot_keep)?;
-    if args.retire_on_stop {
+    if is_leaving() {
         return retire(&client, &heartbeat.name).await;
     }
     heartbeat.stop().await;
@@ -101,15 +105,25 @@ async fn follow(
     caught_up: &Notify,
 ) -> anyhow::Result<()> {
     let (path, mut flaws, mut max_bytes) = (path_for(&args.log_format), Flaws::default(), usize::MAX);
-    let mut failing_since = None;
+    let (mut failing_since, mut last_seen) = (None, Instant::now());
     while !stop.is_cancelled() {
         flaws.warn();
-        let batch = match follower.next() {
+        let next = follower.next().and_then(|batch| {
+            if batch.is_some() || args.file.exists() {
+                last_seen = Instant::now();
+            } else if last_seen.elapsed() >= PATIENCE {
+                return Err(io::Error::other(
+                    "the log is gone, and its server may still write to it; have that reopen it",
+                ));
+            }
+            Ok(batch)
+        });
+        let batch = match next {
             Ok(batch) => batch,
             Err(error) => {
                 let since = *failing_since.get_or_insert_with(|| {
                     tracing::error!(%error, "cannot read the log or save --state; will keep trying");
-                    Instant::now()
+                    last_seen
                 });
                 if since.elapsed() >= PATIENCE {
                     stop.run_until_cancelled(report_gap(client, since.elapsed())).await.transpose()?;

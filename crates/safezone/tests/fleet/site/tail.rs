@@ -223,14 +223,33 @@ async fn a_rule_is_not_safe_when_lines_are_gone_or_the_log_cannot_be_read() {
     };
     fs::write(&log, "{\"x\": 1}\n").unwrap();
     let tail = start_tail(&cluster);
+    let until_source = async |state: &str| {
+        let is_so = async || {
+            cluster
+                .get(SITE, "/v1/sources")
+                .await
+                .filter(|it| it.as_object().unwrap().values().any(|it| it == state))
+        };
+        wait_until(state, PATIENCE, is_so).await.unwrap();
+    };
+    until_source("up").await;
     until("SAFE").await;
     kill(tail);
-    fs::remove_file(&log).unwrap();
+    fs::write(&log, "").unwrap();
     let tail = start_tail(&cluster);
     until("source_down").await;
     until("SAFE").await;
 
+    kill(tail);
+    fs::remove_file(&log).unwrap();
+    let tail = start_tail(&cluster);
+    until("source_down").await;
+    until_source("down").await;
+    fs::write(&log, "").unwrap();
+    until("SAFE").await;
+
     // Not even root can open a link to itself.
+    fs::remove_file(&log).unwrap();
     std::os::unix::fs::symlink(&log, &log).unwrap();
     until("source_down").await;
     fs::remove_file(&log).unwrap();
