@@ -187,6 +187,20 @@ fn an_outage_that_takes_most_sources_down_pages_at_once() {
 }
 
 #[test]
+fn a_small_source_that_is_down_is_no_outage_of_its_whole_site() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config, [200, 50, 50]);
+        refuse(&mut stage, Caveat::SourceDown);
+        for second in 3..=20 {
+            set_totals(&mut stage, [200 - 4 * second.min(10), 50, 50]);
+            stage.run(1_000);
+        }
+        assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
+        assert_eq!(told(&stage), [""; 0], "{config}");
+    }
+}
+
+#[test]
 fn a_withheld_page_waits_out_its_for() {
     for config in totals("below = 270\nfor = '8s'") {
         let mut stage = staged(&config, [100; 3]);
