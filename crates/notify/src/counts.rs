@@ -26,9 +26,9 @@ impl Counts {
         Self::of_sums(rule, &decision.sums)
     }
 
-    /// None if these are not this rule's sums.
+    /// None if these are not this rule's sums, or count only the records of a past window.
     pub fn of_sums(rule: &Rule, sums: &[i128]) -> Option<Self> {
-        let records = (sums.len() == rule.condition.dims()).then(|| rule.condition.count(sums))?;
+        let records = (sums.len() == rule.condition.dims()).then(|| rule.present_records(sums))??;
         let (failures, failures_are) = (rule.counted_test().map(|test| clipped(test, PART_BYTES)))
             .and_then(|test| {
                 Some(if passes_are_failures(rule, records)? {
@@ -82,5 +82,27 @@ impl fmt::Display for Counts {
             Some((failures, test)) => write!(f, "{failures} of {} records {test}", self.records),
             None => write!(f, "{} records", self.records),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use safezone_rules::RuleSet;
+
+    use super::*;
+
+    #[test]
+    fn a_comparison_with_the_past_gives_the_records_of_the_present() {
+        let records = |value: &str| {
+            let file =
+                format!("fields.x.type = 'number'\nrule = [{{ name = 'r', value = '{value}', above = 5 }}]");
+            let rules = RuleSet::parse(&file).unwrap();
+            let rule = &rules.rules()[0];
+            let sums = rule.windows.iter().map(|it| if it.offset_ticks == 0 { 52 } else { 0 });
+            Counts::of_sums(rule, &Vec::from_iter(sums)).map(|it| it.records)
+        };
+        assert_eq!(records("rate() - rate() offset 1h"), Some(52));
+        assert_eq!(records("mean(x) - mean(x) offset 1h"), Some(52));
+        assert_eq!(records("sum(x) - sum(x) offset 1h"), None);
     }
 }

@@ -5,7 +5,9 @@ use safezone_zones::Statistic;
 use super::filter::Category;
 use super::function::Function;
 use super::{Compiler, Moment, Reading, Sum};
+use crate::Field;
 use crate::error::{Mistake, Span};
+use crate::sums::Node;
 use crate::syntax::{Ast, Call, Form};
 
 /// The per-record numbers that a statistic of one or two arguments draws on.
@@ -42,6 +44,11 @@ impl Compiler<'_> {
         let mut moment = |ast: &Ast| Ok(Moment { value: self.term(ast)?, name: ast.text.to_owned() });
         let (first, last) = (moment(&call.arguments[0])?, moment(&call.arguments[call.arguments.len() - 1])?);
         let (x, y) = if function == Function::Slope { (last, first) } else { (first, last) };
+        if !matches!(function, Function::Count | Function::Sum | Function::Rate) {
+            let is_line = |id: &usize| matches!(self.graph.nodes[*id], Node::Field(it) if self.fields[it].name == Field::LINE);
+            let terms = [&x, &y].map(|it| it.value.term.id());
+            self.weighs_lines |= self.graph.needed_by(terms.into_iter()).iter().any(is_line);
+        }
         Ok(Moments { x, y, span: call.name_span.clone() })
     }
 

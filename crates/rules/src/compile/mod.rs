@@ -33,6 +33,7 @@ pub(crate) struct Compiled {
     pub needed_fields: Vec<usize>,
     /// The fields whose lack keeps it from being SAFE.
     pub required_fields: Vec<usize>,
+    pub weighs_lines: bool,
 }
 
 /// What a statistic reads, before it is known which records count.
@@ -70,6 +71,8 @@ pub(crate) struct Compiler<'a> {
     needs: Needs,
     /// The same for each total of a formula, by its term. A count has none.
     totals: BTreeMap<Option<Term>, Needs>,
+    /// Whether a statistic other than a total has read [`Field::LINE`].
+    weighs_lines: bool,
     dialect: Dialect,
 }
 
@@ -77,7 +80,7 @@ impl<'a> Compiler<'a> {
     pub fn new(fields: &'a [Field], by: Vec<usize>, window: Window, dialect: Dialect) -> Self {
         let (used, needs) = by.iter().map(|&index| (index, Need::Field(index))).unzip();
         let (graph, totals) = Default::default();
-        Self { graph, fields, window, by, used, needs, totals, dialect }
+        Self { graph, fields, window, by, used, needs, totals, weighs_lines: false, dialect }
     }
 
     /// The field at `index` is required of the records that pass `test`, or with none of all.
@@ -101,7 +104,8 @@ impl<'a> Compiler<'a> {
             let has = compiler.has(&needs);
             applies = compiler.graph.and(has, passes);
         }
-        Ok(Requirement::new(compiler.graph, applies, index, &fields[index]))
+        let tested = compiler.used.into_iter().filter(|it| fields[*it].is_required()).collect();
+        Ok(Requirement::new(compiler.graph, applies, index, &fields[index], tested))
     }
 
     /// Compiles `value` over the records that pass `filter` and have the fields that the rule [needs].
@@ -141,7 +145,16 @@ impl<'a> Compiler<'a> {
         let is_required = |index: &usize| self.fields[*index].is_required();
         let needed_fields = self.used.iter().copied().filter(is_needed).collect();
         let required_fields = self.used.iter().copied().filter(is_required).collect();
-        Ok(Compiled { statistic, recipe, sum_names, windows, max_magnitudes, needed_fields, required_fields })
+        Ok(Compiled {
+            statistic,
+            recipe,
+            sum_names,
+            windows,
+            max_magnitudes,
+            needed_fields,
+            required_fields,
+            weighs_lines: self.weighs_lines,
+        })
     }
 
     /// A sum's tally, name and window.

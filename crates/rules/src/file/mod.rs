@@ -133,7 +133,8 @@ pub(crate) fn compile_over(
 /// The mistakes for which a file is refused as it is applied, although one that a store holds with them still runs.
 pub(crate) fn check_new(set: &RuleSet) -> Result<(), Vec<Mistake>> {
     let file: File = merge::read(set.source()).map_err(|mistake| vec![mistake])?;
-    let check = |(entry, rule)| rules::check_labels(set.source(), entry, rule);
+    let check =
+        |(entry, rule)| rules::check_labels(set.source(), entry, rule).and(rules::check_lines(entry, rule));
     all(file.rule.iter().zip(set.rules()).map(check)).map(drop)
 }
 

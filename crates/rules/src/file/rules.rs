@@ -126,6 +126,7 @@ impl<'a> Rules<'a> {
             max_magnitudes,
             needed_fields,
             required_fields,
+            weighs_lines,
         } = self.compile(entry, &by, Window::new(window_ticks, 0))?;
         let RuleEntry { above, below, recover_at, table, .. } = entry;
         let settings = limits::Settings { name: entry.name.span(), above, below, recover_at, table };
@@ -173,6 +174,7 @@ impl<'a> Rules<'a> {
             max_magnitudes: max_magnitudes.into_values().collect(),
             needed_fields,
             required_fields,
+            weighs_lines,
             labels: label_set(&entry.labels)?,
             annotations: label_set(&entry.annotations)?,
             for_ms: delay_ms(&entry.r#for)?,
@@ -268,6 +270,14 @@ impl<'a> Rules<'a> {
             .transpose()?;
         within(self.source, &entry.value, |ast| compiler.value(ast, filter))
     }
+}
+
+/// Sums are known by what they add up, so a weighted sum of lines could take the place of one that is not.
+pub(super) fn check_lines(entry: &RuleEntry, rule: &Rule) -> Result<(), Mistake> {
+    let message = format!("only `sum` and `rate` may add up `{}`", Field::LINE);
+    let mistake =
+        Mistake::new(&entry.value.span(), message, "write a mean as sum(x * __line__) / sum(__line__)");
+    if rule.weighs_lines { Err(mistake) } else { Ok(()) }
 }
 
 /// A key must be remembered until its page is due. If it would not be, `forget_after` counts from then.

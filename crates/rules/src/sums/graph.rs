@@ -229,7 +229,7 @@ impl Graph {
     }
 
     /// The `roots` and everything that they are computed from, each after its inputs.
-    pub(super) fn needed_by(&self, roots: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    pub(crate) fn needed_by(&self, roots: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
         let mut needed = vec![false; self.nodes.len()];
         roots.for_each(|root| needed[root] = true);
         for (id, node) in self.nodes.iter().enumerate().rev() {

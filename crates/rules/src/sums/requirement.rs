@@ -31,14 +31,16 @@ pub(crate) struct Requirement {
     steps: Vec<NodeId>,
     applies: Test,
     present: Test,
+    /// The required fields that its test reads.
+    tested: Vec<usize>,
 }
 
 impl Requirement {
     /// The records that pass `applies` must have the field at `index`.
-    pub fn new(mut graph: Graph, applies: Test, index: usize, field: &Field) -> Self {
+    pub fn new(mut graph: Graph, applies: Test, index: usize, field: &Field, tested: Vec<usize>) -> Self {
         let present = graph.present(index, field);
         let steps = graph.needed_by([applies.id(), present.id()].into_iter());
-        Self { field: index, graph, steps, applies, present }
+        Self { field: index, graph, steps, applies, present, tested }
     }
 
     /// How its field fares for the rules that take any number, and then under each of its [bounds](RuleSet::bounds).
@@ -66,6 +68,19 @@ impl Requirement {
 
 fn exceeds(cell: i64, max: i64) -> bool {
     cell != Batch::ABSENT && cell.abs() > max
+}
+
+impl RuleSet {
+    /// The other required fields that decide whether a record must have one of the rule's. If they vanish, so may that.
+    pub fn deciding_fields(&self, rule: &Rule) -> Vec<usize> {
+        let mut found = Vec::new();
+        loop {
+            let is_known = |field: &usize| rule.required_fields.contains(field) || found.contains(field);
+            let tests = self.requirements.iter().filter(|it| !it.tested.is_empty() && is_known(&it.field));
+            let Some(&next) = tests.flat_map(|it| &it.tested).find(|it| !is_known(it)) else { return found };
+            found.push(next);
+        }
+    }
 }
 
 impl Rule {

@@ -42,3 +42,19 @@ proptest! {
         prop_assert_eq!(all_sums(&rules, &records, weights), expected);
     }
 }
+
+#[test]
+fn only_a_total_may_add_up_lines() {
+    let file = |value: &str| {
+        format!(
+            "fields = {{ x.type = 'number', __line__ = {{ type = 'number', default = 1 }} }}\n\
+             rule = [{{ name = 'r', value = '{value}', above = 1 }}]"
+        )
+    };
+    RuleSet::parse_new(&file("sum(x * __line__) / rate(__line__) + mean(x)")).unwrap();
+    for value in ["mean(x * __line__)", "ratio(x, __line__)", "mean(__line__) + 0 * sum(__line__)"] {
+        let error = RuleSet::parse_new(&file(value)).unwrap_err().to_string();
+        assert!(error.contains("only `sum` and `rate`"), "{error}");
+        assert!(RuleSet::parse(&file(value)).is_ok(), "a stored file no longer opens");
+    }
+}

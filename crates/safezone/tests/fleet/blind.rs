@@ -190,3 +190,18 @@ async fn a_stray_late_record_is_no_trouble_although_every_rule_counts_only_error
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rule_is_not_safe_when_its_field_vanishes_with_the_one_that_requires_it() -> Result<()> {
+    let config = "fields = { status.type = 'number', code = { type = 'number', required = 'status >= 500' } }
+        rule = [{ name = 'r', value = 'sum(code == 7)', above = 10 }]";
+    let fleet = SmallFleet::start(Spec::new(BINARY, config, 1), &[]).await?;
+    fleet.send(0, "{\"status\": 200}").await?;
+    until_status(&fleet, RULE, "SAFE").await?;
+    for _ in 0..3 {
+        fleet.send(0, &"{\"http\": {\"status\": 500, \"code\": 7}}\n".repeat(20)).await?;
+        tokio::time::sleep(std::time::Duration::from_millis(700)).await;
+    }
+    assert!(until_reason(&fleet, RULE, "no_keys").await?.contains("status"));
+    Ok(())
+}

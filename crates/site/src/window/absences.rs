@@ -85,7 +85,8 @@ impl Absences {
 
     /// The gaps of one of the rules at `tick`. Some may have left its window.
     pub fn gaps(&self, rules: &RuleSet, rule: &Rule, tick: Tick) -> impl Iterator<Item = Gap> {
-        rule.required_within().flat_map(move |(field, max)| {
+        let deciding = rules.deciding_fields(rule).into_iter().map(|field| (field, i64::MAX));
+        rule.required_within().chain(deciding).flat_map(move |(field, max)| {
             let history = self.history(rules, field, max);
             let current = history.run.and_then(|run| {
                 let is_recent = tick < run.last + rule.span_ticks().min(MAX_IDLE_TICKS);
