@@ -194,3 +194,13 @@ fn a_file_with_no_alerts_or_a_misspelt_setting_is_refused() {
     assert_eq!(error("scrape_configs: []"), "it has no alert under `groups`");
     assert!(error("groups: [{ rules: [{ alert: A, expr: a, fro: 1m }] }]").contains("fro"));
 }
+
+#[test]
+#[should_panic(expected = "the earlier rule has changed")]
+fn alerts_on_a_new_commonest_metric_change_no_earlier_rule() {
+    let exprs = ["sum(rate(e[1m])) > 1", "sum(rate(r[1m])) > 1", "sum(rate(r[1m])) > 2"];
+    let [before, after] = [1, 3].map(|count| {
+        import(&alerts(exprs.into_iter().take(count))).text.unwrap().parse::<toml::Table>().unwrap()
+    });
+    assert_eq!(before["rule"][0], after["rule"][0], "the earlier rule has changed");
+}

@@ -222,3 +222,11 @@ fn a_quantile_beyond_the_highest_bound_is_not_under_it() {
     assert!(!failures.concat().contains("FIRING"), "it fires under the highest bound: {failures:?}");
     assert_eq!(failures, [""; 0]);
 }
+
+#[test]
+#[should_panic(expected = "for want of a past")]
+fn a_comparison_with_the_past_of_a_log_does_not_fire_before_there_is_one() {
+    let alert = alert("sum(rate(r[1m])) > 2 * sum(rate(r[1m] offset 5m))");
+    let failures = failures(&alert, &[(json!({}), 5)], json!({ "status": "FIRING" }));
+    assert!(!failures.is_empty(), "steady traffic pages for want of a past");
+}

@@ -380,6 +380,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the site is still blind")]
+    fn a_source_that_has_left_for_good_is_not_waited_for_a_day_later() {
+        let mut sources = up_at(100);
+        sources.hear(Tick(105), notice(State::Stopping), None, false);
+        assert_eq!(gap_at(&mut sources, 1_000_000), None, "the site is still blind");
+    }
+
+    #[test]
     fn a_stated_age_needs_no_clock() {
         assert_eq!(Notice { age_ms: Some(1_000), ..notice(State::Up) }.age_ms(16_000), Some(1_000));
     }

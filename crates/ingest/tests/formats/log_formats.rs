@@ -419,3 +419,10 @@ proptest! {
         prop_assert_eq!(read(r#""$agent" $status"#, &line), Ok(json!({"agent": agent, "status": "200"})));
     }
 }
+
+#[test]
+#[should_panic(expected = "MISS oslo")]
+fn a_further_word_does_not_join_an_unquoted_last_header() {
+    let read = read("$status $http_x_cache", "200 MISS oslo");
+    assert!(read.as_ref().map_or(true, |fields| fields["http_x_cache"] == "MISS"), "{read:?}");
+}

@@ -310,3 +310,9 @@ fn the_small_past_of_a_metric_that_was_hidden_without_a_word_does_not_count() {
 fn one_address_may_be_another_exporter_on_another_host() {
     assert_ne!(target::places("exporter", 80, "web2")[0], target::places("exporter", 80, "web3")[0]);
 }
+
+#[test]
+#[should_panic(expected = "the key is renamed")]
+fn an_exporter_on_loopback_keeps_the_instance_that_the_last_release_gave_it() {
+    assert_eq!(target::instance("127.0.0.1", 9113, "edge-0"), "127.0.0.1:9113", "the key is renamed");
+}

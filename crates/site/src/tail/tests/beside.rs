@@ -201,3 +201,22 @@ fn several_copytruncates_during_a_stop_lose_no_line_of_a_server_that_writes_on_a
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the file is skipped")]
+fn a_file_without_times_is_read_although_a_deleted_archive_began_with_the_same_4_kib() {
+    let mut bench = Bench::new();
+    bench.write("log.3", "probe\n".repeat(1_000) + "old\n");
+    bench.compress("log.3", "log.3.gz");
+    let mut follower = bench.start();
+    bench.write("log", "a\n");
+    assert_eq!(bench.drain(&mut follower), "a");
+    drop(follower);
+    fs::remove_file(bench.path("log.3.gz")).unwrap();
+    bench.rename("log", "log.2");
+    bench.write("log.1", "probe\n".repeat(1_000) + "missed\n");
+    bench.write("log", "b\n");
+    let counted = bench.drain(&mut bench.start());
+    assert!(counted.starts_with("a b"));
+    assert!(counted.contains("missed"), "the file is skipped");
+}

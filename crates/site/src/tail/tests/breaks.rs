@@ -178,3 +178,10 @@ fn a_batch_in_flight_goes_again_as_it_was_although_an_edit_deletes_and_rewrites_
     assert!((again.stream, again.number, again.lines) == (first.stream, first.number, first.lines));
     bench.assert_counts(&mut follower, 0..210);
 }
+
+#[test]
+#[should_panic(expected = "lines are sent again")]
+fn an_edited_log_without_times_is_not_sent_again() {
+    let [old, edited] = ["-", "-f1"].map(|between| numbered(0..800).replace(',', between));
+    assert_eq!(count_after(&old, |bench| bench.rewrite("log", &edited)), 800, "lines are sent again");
+}

@@ -175,3 +175,15 @@ fn archives_and_backups_in_a_directory_are_not_sent_while_the_log_is_missing_or_
     bench.copy("old/log.1", "backup/log.1");
     assert_eq!(bench.drain(&mut bench.start()), "");
 }
+
+#[test]
+#[should_panic(expected = "103 lines of 102")]
+fn another_log_with_the_name_of_the_next_rotation_is_not_sent() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..100));
+    for turn in 1..=2 {
+        bench.rotate_to(&format!("log.{turn}.txt"));
+        bench.write("log", numbered(99 + turn..100 + turn));
+    }
+    bench.write("log.3.txt", "another\n");
+    bench.assert_counts(&mut bench.start(), 0..102);
+}

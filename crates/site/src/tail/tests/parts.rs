@@ -97,3 +97,20 @@ fn the_last_piece_of_a_killed_container_spoils_no_line_of_the_next() {
     bench.drain(&mut follower);
     assert!(super::format().is_record(&bench.taken[&2]));
 }
+
+#[test]
+#[should_panic(expected = "the half is joined to the next line")]
+fn half_an_address_whose_end_was_dropped_is_no_part_of_the_next_line() {
+    let line = "192.0.2.1 - - [04/Jan/2027:18:50:08 +0000] \"GET / HTTP/1.1\" 200 1 \"-\" \"curl\"\n";
+    let (mut bench, format, next) = (Bench::new(), "combined".parse().unwrap(), line.replace(":08 ", ":09 "));
+    let mut follower =
+        super::Follower::open(&bench.path("log"), &format, &bench.path("state"), false).unwrap();
+    bench.write("log", [line, &line[..4]].concat());
+    bench.drain(&mut follower);
+    bench.copy("log", "log.1");
+    bench.cut(0);
+    bench.write("log", &next);
+    bench.drain(&mut follower);
+    let last = str::from_utf8(&bench.taken[&2]).unwrap().lines().last().unwrap();
+    assert_eq!(last, next.trim_end(), "the half is joined to the next line");
+}

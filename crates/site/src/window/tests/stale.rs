@@ -50,3 +50,15 @@ fn only_the_rules_for_which_most_records_are_too_old_are_blind() {
     let blind = site.seal().gaps.into_iter().map(|(rule, gaps)| (rule, gaps.has(&Caveat::LateRecords)));
     assert_eq!(Vec::from_iter(blind), [(0, true), (2, true)]);
 }
+
+#[test]
+#[should_panic(expected = "the old record counts")]
+fn a_rule_whose_window_is_shortened_counts_no_record_that_is_too_old_for_it() {
+    let mut site = Site::new(rules(&OURS[1..2]));
+    site.take_aged("a", 100, 30);
+    (0..2).for_each(|_| site.take("a", 1));
+    site.seal();
+    site.window.install(rules(&OURS[..1]), site.tick);
+    site.fill();
+    assert_eq!(site.window.seal(site.tick, |_, _| false).sums[..], [2, 2], "the old record counts");
+}

@@ -71,3 +71,9 @@ fn rejected_records_stay_recent_for_five_minutes_however_often_the_site_restarts
         assert_eq!(run(&mut site, 1, 0, 0).input.recent.rejected, rejected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the site is blind")]
+fn a_log_in_which_most_lines_have_never_been_records_blinds_no_site() {
+    assert!(!is_blind(&run(&mut Site::new(MEAN_OF_X), 60, 30, 70)), "the site is blind");
+}
