@@ -30,6 +30,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
 - [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
+- [A site on an empty disk forgets a dead source](wiped-site-forgets-a-dead-source.md)
 
 ## Limits
 
@@ -43,6 +44,7 @@ Each file argues that the product cannot tell two cases apart. They still harm u
 - [A log format's last variable took in the rest of the line](log-format-last-variable-takes-the-rest.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](long-outage-doubts-a-new-wait.md)
 - [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
+- [With `--retire-on-stop`, a restart of a shipper paged a low total](restart-with-retire-on-stop-pages.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A webhook that takes over a second no longer gets one page at a time](slow-webhook-gets-several-requests.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](tail-resends-a-rewritten-log.md)
@@ -64,6 +66,7 @@ Where a fix left a case open, the known issues list that too.
 - [A customer's page resolved when the last of its requests began to fail](all-failing-customer-is-safe.md)
 - [Another team's short window dropped a rule's timeouts](another-teams-short-window-drops-records.md)
 - [Some answers hid what they lacked](answers-hide-what-they-lack.md)
+- [A newer revocation list after an older one was ignored](appended-revocation-list-is-ignored.md)
 - [An Arrow decimal matched no category, and made a key of its own](arrow-decimal-is-other.md)
 - [Arrow dropped a nested field beside a dotted one](arrow-drops-a-nested-field-beside-a-dotted-one.md)
 - [`audit` vouched for the SAFE of a silent key that may have been forgotten too soon](audit-accepts-a-key-forgotten-too-soon.md)
@@ -198,6 +201,7 @@ Where a fix left a case open, the known issues list that too.
 - [A failure elsewhere can page nobody while an incident waits for its site](failure-elsewhere-is-swallowed.md)
 - [One site's large updates could stop each leader in turn](fetched-parts-stop-the-leader.md)
 - [A string that was edited into a category was misread from the log](field-edited-to-a-category-misreads-the-log.md)
+- [A rule stayed SAFE when its field vanished with the one that requires it](field-vanishes-with-its-test.md)
 - [A flood of firing keys delayed other rules' pages](firing-flood-delays-other-pages.md)
 - [A flood of one rule's pages made other rules' pages vanish](firing-flood-loses-other-pages.md)
 - [Made-up keys make every site drop its link until a restart](firing-names-cut-every-link.md)
@@ -304,6 +308,7 @@ Where a fix left a case open, the known issues list that too.
 - [One site holds every rule at 503, and is never named](liar-never-missing.md)
 - [A site that never sends its large updates holds a rule at 503 again and again](liar-returns-to-hold-the-rule-again.md)
 - [A limited token could not audit, and audits showed tokens to sites](limited-token-cannot-audit.md)
+- [A total of `__line__` took over another rule's weighted sums](line-total-inherits-weighted-sums.md)
 - [`lines()` as a whole value aborted the program](lines-alone-panics.md)
 - [Listing the value that was "other" muted a rule for silent keys](listing-other-mutes-silence-rule.md)
 - [A log format that ended in `$server_name` cut a regular expression short](log-format-cuts-regex-server-name.md)
@@ -327,6 +332,7 @@ Where a fix left a case open, the known issues list that too.
 - [A store that lacked one row silenced every rule with a table](lost-row-silences-every-table.md)
 - [A lost store forgot to name an accepted loss](lost-store-forgets-to-name-an-accepted-loss.md)
 - [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
+- [A lost store whose `--config` has no rules opened no ticket](lost-store-with-no-rules-opens-no-ticket.md)
 - [A false page opens as a maintenance ends and its site returns](maintenance-ends-as-its-site-returns.md)
 - [A region that was away for maintenance kept its rule from being FIRING](maintenance-hides-rules-firing.md)
 - [A rule can be UNCERTAIN for a moment as a site on maintenance goes away](maintenance-is-briefly-uncertain.md)
@@ -367,6 +373,7 @@ Where a fix left a case open, the known issues list that too.
 - [Sites of an earlier release follow a store that has lost edits](old-sites-follow-an-old-store.md)
 - [Sites of an earlier release took old rules from a backup of their own term](old-sites-lose-rules-in-their-own-term.md)
 - [An old store resolved a later incident in Alertmanager](old-store-resolves-a-later-incident.md)
+- [One dead source was taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
 - [One beat with an empty window let a blind rule be SAFE](one-empty-beat-ends-blindness.md)
 - [One fast coordinator set a rebooted fleet's time](one-fast-coordinator-sets-a-rebooted-fleet.md)
 - [Every customer is UNCERTAIN for two minutes after a short flood](one-flood-doubts-for-two-minutes.md)
@@ -388,6 +395,7 @@ Where a fix left a case open, the known issues list that too.
 - [A grouped rule's own partial finding could be untrue for a moment](own-finding-comes-before-its-keys.md)
 - [A keyed rule's own partial finding left out the keys that are not watched](own-finding-leaves-out-unwatched-keys.md)
 - [For a formula over one test, a page counted the successes as failures](page-counts-successes-as-failures.md)
+- [A page of a comparison with the past said "0 records"](page-counts-the-past-window.md)
 - [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
 - [A page outlives its rule's last site](page-outlives-its-rules-last-site.md)
 - [A page can resolve with no cut while the store lacks an edit](page-resolves-while-the-store-is-behind.md)
@@ -468,6 +476,7 @@ Where a fix left a case open, the known issues list that too.
 - [The saved rules could not mend a store that had `by` in another order](restore-reorders-by.md)
 - [After a restore of the store, an incident that was going on was SAFE, and its page resolved](restore-resolves-a-firing-page.md)
 - [A backup from during an incident makes the finished alert fire again](restore-revives-finished-alert.md)
+- [`store restore` stopped halfway at a renamed column](restore-stops-at-a-renamed-column.md)
 - [After etcd was restored, every finished incident paged again](restored-store-replays-pages.md)
 - [The runbook's way to restore the fleet paged for healthy regions](restoring-labels-pages.md)
 - [The marks of retired sites could make a claim too large for etcd](retired-marks-outgrow-a-claim.md)
@@ -611,6 +620,7 @@ Where a fix left a case open, the known issues list that too.
 - [`tail` took a new line for a masked one, after an edit that also deleted lines](tail-takes-new-line-for-a-masked-one.md)
 - [`tail` takes new lines for ones that it has sent](tail-takes-new-lines-for-old.md)
 - [A `tail` on a wrong path blinded its site](tail-that-never-read-blinds-its-site.md)
+- [A `tail` whose log was gone said that it was up](tail-with-no-log-says-up.md)
 - [A takeover soon after a flood puts old keys in doubt, long after the flood](takeover-after-a-flood-doubts-old-keys.md)
 - [A takeover during a restart pages falsely](takeover-during-a-site-restart-pages-falsely.md)
 - [After a takeover, a key that has just recovered fires again on an older cut](takeover-pages-on-an-older-cut.md)

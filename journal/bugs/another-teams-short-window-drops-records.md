@@ -24,3 +24,5 @@ The log and the checkpoint gain optional parts, so earlier ones open unchanged.
 
 A new or edited rule that takes over earlier sums has the old records that the earlier rules chose. `audit` gives 3 for a window that has both such an edit and such records.
 A `scrape`'s outage that is too long for one rule is still named as an ended gap for all, although the others have its records.
+
+`a_rule_whose_window_is_shortened_counts_no_record_that_is_too_old_for_it` shows what is left, and is expected to fail.

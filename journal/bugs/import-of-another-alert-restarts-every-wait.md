@@ -14,3 +14,5 @@ Dropping the default would mend that, but the guide promises it, and rules that 
 **The test** is `further_alerts_change_neither_the_fields_nor_the_earlier_rules`.
 
 **The cost.** The first import after the upgrade edits every rule, and [must cover all namespaces at once](new-import-is-refused-beside-an-old-one.md).
+
+`alerts_on_a_new_commonest_metric_change_no_earlier_rule` shows what is left, and is expected to fail.

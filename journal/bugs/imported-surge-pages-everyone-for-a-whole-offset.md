@@ -12,3 +12,5 @@
 
 **What is left.** One offset after `scrape` first starts, the past window is only partly filled, and the alert fires for a part of one window. With `[5s]` that was 1.5 s.
 PromQL does the same on data that are as new. For records with no `__name__`, an empty past is still 0, since a log cannot tell it from a quiet one.
+
+`a_comparison_with_the_past_of_a_log_does_not_fire_before_there_is_one` shows what is left, and is expected to fail.

@@ -5,6 +5,8 @@ The two need different readings, so [the format decides](../one-reading-of-a-lin
 usually does, in a number, a dash or a quoted text, the line is rejected and `tail` says where the quotes go.
 `a_last_header_is_the_rest_of_the_line_unless_that_ends_as_a_further_field_would` tests both sides. What follows is the earlier fix, whose code is gone.
 
+`a_further_word_does_not_join_an_unquoted_last_header` shows what is left, and is expected to fail.
+
 Found by a tester of the clients and connectors, on real processes. `010f926` has it too.
 
 **How it showed.** nginx's log had gained a field at its end, and `--log-format '$msec $status $upstream_cache_status'` had not. Every request was a `MISS`, but the field was `MISS 0.120`,

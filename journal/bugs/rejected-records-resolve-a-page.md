@@ -20,3 +20,5 @@ If requests stop and only such lines go on, that is a gap too, so the page of a 
 
 **What failed.** Any run of such ticks was at first a gap, so stray lines between a good shipper's batches held a page for ever. A tester of the fixes showed that with `stray_bad_lines_hold_a_page_for_ever`.
 A run now counts only if its records come at least half as fast as the good ones did: `stray_lines_between_the_batches_of_a_good_shipper_are_no_gap`.
+
+`a_log_in_which_most_lines_have_never_been_records_blinds_no_site` shows what is left, and is expected to fail.

@@ -12,3 +12,5 @@
 
 **The cost.** One small request a second. A `tail` that leaves for good must be retired, or have `--retire-on-stop`, or its site stays UNCERTAIN. A tester showed that with `departed_tail_blinds_its_site_for_ever`.
 It is kept, since a service that was stopped by mistake looks the same.
+
+`a_source_that_has_left_for_good_is_not_waited_for_a_day_later` shows what is left, and is expected to fail. A passing test requires the opposite of the same input, so a fix needs something that tells the two cases apart.

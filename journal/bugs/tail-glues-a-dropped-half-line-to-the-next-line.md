@@ -14,3 +14,5 @@
 The test is `half_a_line_of_text_is_joined_to_its_own_end_and_spoils_no_other_line`.
 
 **Limit.** If both readings are records, the line counts once, and its first fields may have the half in front.
+
+`half_an_address_whose_end_was_dropped_is_no_part_of_the_next_line` shows what is left, and is expected to fail.

@@ -13,3 +13,5 @@ A name such as `access.7.log` is also another log if it has rotations of its own
 **Tests.** `another_log_is_not_sent_after_both_are_rotated_with_their_extension` and `a_number_before_an_extension_is_a_rotations_just_if_rotations_have_counted_up_to_it`.
 
 **Limit.** A new log that has the very name of the next rotation is taken for it, as it is by logrotate.
+
+`another_log_with_the_name_of_the_next_rotation_is_not_sent` shows what is left, and is expected to fail.

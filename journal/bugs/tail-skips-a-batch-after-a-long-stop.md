@@ -17,3 +17,5 @@ Found by the outside review of ff81bee6, as `tail_skips_a_batch_after_a_long_sto
 **Files that `tail` is done with.** It notes the end of each that is not compressed, and compares with those that are still on disk. The tests are
 `a_file_without_times_is_read_although_a_finished_one_began_with_the_same_4_kib` and `a_finished_file_without_times_is_not_sent_when_it_is_compressed_or_copied_during_a_stop`.
 Noting an archive's end would inflate every one at the first start. So of an archive that has since been deleted only the head is known, and only a later time tells another file from it.
+
+`a_file_without_times_is_read_although_a_deleted_archive_began_with_the_same_4_kib` shows what is left, and is expected to fail.

@@ -388,6 +388,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "nothing withholds a page")]
+    fn a_source_that_retires_as_it_stops_may_be_restarting() {
+        let mut sources = up_at(100);
+        sources.hear(Tick(105), notice(State::Stopping), None, false);
+        sources.retire(Tick(105), "a", &mut Gaps::default());
+        assert!(gap_at(&mut sources, 200).is_some(), "nothing withholds a page");
+    }
+
+    #[test]
     fn a_stated_age_needs_no_clock() {
         assert_eq!(Notice { age_ms: Some(1_000), ..notice(State::Up) }.age_ms(16_000), Some(1_000));
     }
