@@ -131,7 +131,7 @@ pub struct GroupView {
     pub sums: Vec<i128>,
     /// Whether those are all of the group's records, with nothing in doubt since.
     pub is_whole: bool,
-    /// The group's sites that they leave out, apart from those that were away for maintenance.
+    /// The group's sites that they leave out.
     pub lacking: Vec<SiteId>,
     /// For a group of site labels alone, the value over each site's newest known sums, which may be a lease old.
     pub estimate: Option<f64>,

@@ -178,8 +178,13 @@ impl Setting<'_> {
             .sites
             .iter()
             .filter(|view| view.duplicate || view.lost_through.is_some_and(|lost| lost.0 >= first));
+        let counts = |site: &SiteId| {
+            self.stored.fleet.sites.get(site.index()).and_then(|it| it.group_in(rule)).as_ref()
+                == Some(&labels)
+        };
+        let members = self.sites.iter().map(|view| view.site).filter(counts).collect();
         let tally =
-            SumsTally::new(&ticks, rule.condition.dims(), &sites, doubted.map(|view| view.site).collect());
+            SumsTally::new(&ticks, rule.condition.dims(), &members, doubted.map(|view| view.site).collect());
         Some((Question::Sums { rule: fingerprint, key, ticks }, sites, Tally::Sums(tally)))
     }
 

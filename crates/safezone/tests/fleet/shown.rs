@@ -161,3 +161,25 @@ async fn a_change_ends_the_incident_of_a_rule_that_gains_a_by() {
     let is_ended = changes.as_array().unwrap().iter().any(|change| change["incident"]["state"] == "ended");
     assert!(is_ended, "no change ends the incident");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_looked_up_value_names_a_site_that_is_away_on_maintenance() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(BINARY, config(0, "'v'"), 2)).await?;
+    for site in [0, 1] {
+        send(&cluster, site, json!([{"x": 1, "v": 1}, {"x": 20 + 20 * site, "v": 2}])).await?;
+    }
+    let change = json!({"maintenance": {"site-1": {"for_ms": 3_600_000, "reason": ""}}});
+    until(&cluster, "/v1/rules/r", "/status", "FIRING").await?;
+    client(&cluster.urls(Role::Coordinator)).change_fleet(&serde_json::from_value(change)?).await?;
+    cluster[Node::Site(1)].kill();
+    let lacking = async |v: u32, value: f64| {
+        let post = cluster.http().post(format!("{}/v1/rules/r/group/value?v={v}", cluster.url(COORDINATOR)));
+        let latest = post.send().await.ok()?.json::<Value>().await.ok()?["latest"].take();
+        (latest["value"] == value).then(|| latest["lacking_sites"].clone())
+    };
+    for (v, value) in [(2, 20.0), (1, 1.0)] {
+        let named = wait_until("the value is known", PATIENCE, async || lacking(v, value).await).await?;
+        assert_eq!(named, json!(["site-1"]));
+    }
+    Ok(())
+}

@@ -12,18 +12,14 @@ pub fn instance(host: &str, port: u16, own_name: &str) -> String {
 }
 
 /// Words that each stand for an exporter as this host sees it, since another host may know another by the same address.
-/// The second holds whatever the host is called, until the machine boots again.
+/// One on loopback is also known whatever the host is called, until the machine boots again.
 pub fn places(host: &str, port: u16, own_name: &str) -> Vec<String> {
+    if !is_own(host) {
+        return vec![format!("{own_name} {host}:{port}")];
+    }
     let network = boot_id().zip(fs::read_link("/proc/self/ns/net").ok());
-    let network = network.map(|(boot, namespace)| format!("{boot} {}", namespace.display()));
-    let host = if is_own(host) { "" } else { host };
-    network
-        .iter()
-        .map(String::as_str)
-        .chain([own_name])
-        .map(|from| format!("{from} {host}:{port}"))
-        .rev()
-        .collect()
+    let loopback = network.map(|(boot, namespace)| format!("{boot} {} {port}", namespace.display()));
+    [instance(host, port, own_name)].into_iter().chain(loopback).collect()
 }
 
 /// Whether a host's name or address means this machine on every machine.

@@ -308,7 +308,8 @@ fn the_small_past_of_a_metric_that_was_hidden_without_a_word_does_not_count() {
 
 #[test]
 fn one_address_may_be_another_exporter_on_another_host() {
-    assert_ne!(target::places("exporter", 80, "web2")[0], target::places("exporter", 80, "web3")[0]);
+    let [one, other] = ["web2", "web3"].map(|host| target::places("exporter", 80, host));
+    assert!(one.iter().all(|place| !other.contains(place)));
 }
 
 #[test]
