@@ -43,6 +43,8 @@ pub struct KeyZones {
     slack: f64,
     /// About what a harmless record adds to the calm margin, in units.
     harmless: f64,
+    /// See [`Self::harmless_record`].
+    harmless_record: f64,
     counted_dims: usize,
     least_records: u64,
     needs_witness: bool,
@@ -69,10 +71,25 @@ impl KeyZones {
             tilt: if slack > 0.0 { (slack / (least_records as f64).next_down()).next_up() } else { 0.0 },
             slack,
             harmless: if slack > 0.0 { harmless / unit * part / RARE_TILT } else { 0.0 },
+            harmless_record: match (statistic, condition.limit) {
+                (Statistic::Mean { .. } | Statistic::Ratio { .. }, crate::Limit::Above(limit))
+                    if limit > 0.0 =>
+                {
+                    limit
+                }
+                _ if harmless.is_normal() && statistic.is_per_record() => harmless,
+                _ => 1.0,
+            },
             counted_dims: statistic.counted_dims(),
             least_records,
             needs_witness,
         })
+    }
+
+    /// About what a harmless record adds to the margin of the default zone, or 1 where the limit has no bearing on that. A
+    /// margin that is counted in these keeps its meaning under another limit.
+    pub fn harmless_record(&self) -> f64 {
+        self.harmless_record
     }
 
     /// How far the sums are from firing. With no records it is not negative, unless the rule

@@ -128,7 +128,8 @@ pub(super) struct Absences<'a> {
     pub downtimes: Rc<[(SiteId, Gaps, &'a StandIn)]>,
     /// See [`super::StandIns::has_a_past`].
     pub has_a_past: bool,
-    zone: OnceCell<Option<DefaultZone>>,
+    /// With what a harmless record adds to its margin.
+    zone: OnceCell<Option<(DefaultZone, f64)>>,
     /// The sites in the cut, in order, each with its own sums once they have been asked for.
     parts: Rc<[(SiteId, OnceCell<Rows>)]>,
     part_of: &'a dyn Fn(SiteId) -> Rows,
@@ -275,9 +276,18 @@ impl<'a> Absences<'a> {
 
     /// Whether a missing site had records of a key that fires on silence. It is then known, although no site at hand knows it.
     pub fn has_taken_along(&self, key: KeyId) -> bool {
-        let mut rows =
-            self.sites.iter().filter(|it| it.is_missing()).filter_map(|it| it.stand_in?.word.sums.get(key));
+        let mut rows = self
+            .sites
+            .iter()
+            .filter(|it| it.is_missing() && !self.has_forgotten(it))
+            .filter_map(|it| it.stand_in?.word.sums.get(key));
         self.fires_on_silence && !self.parts.is_empty() && rows.any(|sums| sums.iter().any(|sum| *sum != 0))
+    }
+
+    /// Whether a site has been missing for so long that it would have forgotten every key that it had.
+    pub fn has_forgotten(&self, absent: &Absent<'_>) -> bool {
+        let memory = self.rule.span_ticks().max(ABSENCE_TICKS) + self.rule.key_limits.forget_after_ticks;
+        absent.is_missing() && absent.stand_in.is_some_and(|it| self.tick >= it.since + memory)
     }
 
     /// Shippers take a while to find a site that has come back on a new disk.
@@ -445,9 +455,14 @@ impl<'a> Absences<'a> {
             Some(stand_in.word.floors.get(key)?[0] * weight)
         };
         let floors = self.sites.iter().filter_map(floor).sum::<f64>();
-        let zone = || self.rule.condition.default_zone();
+        let condition = &self.rule.condition;
+        let zone = || Some((condition.default_zone()?, condition.key_zones()?.harmless_record()));
         floors > 0.0
-            && self.zone.get_or_init(zone).as_ref().is_some_and(|zone| zone.margin(1.0, sums) + floors >= 0.0)
+            && self
+                .zone
+                .get_or_init(zone)
+                .as_ref()
+                .is_some_and(|(zone, record)| zone.margin(1.0, sums) + floors * record >= 0.0)
     }
 }
 

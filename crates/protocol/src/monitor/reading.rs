@@ -141,7 +141,7 @@ impl Reading<'_> {
     }
 
     /// Whether the presumed value without the holders is across, if that can be told.
-    fn opens(&self) -> Option<bool> {
+    pub fn opens(&self) -> Option<bool> {
         let holders = &self.state.holders[..];
         // A key that only its holders knew of is silent everywhere else, and that is no new failure.
         let is_held = self.phase() == Some(Phase::Held) && !holders.is_empty();
@@ -310,7 +310,13 @@ impl Reading<'_> {
                     || self.blame_of(it.site) > 0
                     || (word.is_none_or(|word| word.may_lack_keys || word.tick < start) && was_in_it(it))
             };
-            return hiding.filter(|_| !self.is_known).filter(may_know).map(|it| it.site).collect();
+            let remembers = |it: &&Absent<'_>| !(self.had_left(it) && self.absences.has_forgotten(it));
+            return hiding
+                .filter(|_| !self.is_known)
+                .filter(may_know)
+                .filter(remembers)
+                .map(|it| it.site)
+                .collect();
         }
         let crowded = || self.crowded.iter().copied().filter(|_| state.incident.is_some());
         // What a site last counted says little of the records that it still refuses.

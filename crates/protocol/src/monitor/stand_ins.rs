@@ -83,7 +83,8 @@ pub(crate) struct LastWord {
     pub totals_tick: Tick,
     /// What it had when other sites left before it, if that is known. The totals of their words have that much of it.
     pub earlier: Rows,
-    /// The least that the site's sums added to the margins of other keys, where that is positive.
+    /// The least that the site's sums added to the margins of other keys, where that is positive. It is in
+    /// [harmless records](safezone_zones::KeyZones::harmless_record), since a limit may be edited while the site is away.
     pub floors: Rows<f64>,
     /// Whether it comes from the store. Such sums keep a page from opening, but do not clear a site that had a part in one.
     pub may_be_outdated: bool,

@@ -1,6 +1,6 @@
 //! Input that no status counts, and that a page must allow for: see [`super::alert::Uncounted`].
 
-use super::alert::{Level, Uncounted};
+use super::alert::{Level, Sides, Uncounted};
 use super::presumed::{Absences, Lack};
 use super::reading::Reading;
 use super::stand_ins::{StandIn, add_scaled};
@@ -20,19 +20,32 @@ impl Reading<'_> {
         let may_page = self.seen() == Some(Level::Across) && (paged.is_none() || is_kept);
         let holders =
             paged.filter(|_| is_kept || (with_excused.is_some() && self.seen() == Some(Level::Back)));
+        let filled = may_page.then(|| all.with_records_not_taken()).flatten();
+        let explains = may_page && all.is_explained(filled.as_deref(), with_excused.is_some());
         Uncounted {
-            explains: may_page && all.is_explained(with_excused.is_some()),
+            explains,
+            stops_wait: explains && (filled.is_none() || all.is_explained(None, with_excused.is_some())),
+            may_fail_elsewhere: !self.absences.fires_on_silence,
             holders: holders.and_then(|state| Reading { state, ..all }.uncounted_holders()),
         }
     }
 
-    fn is_explained(&self, has_excused: bool) -> bool {
-        let filled = self.with_records_not_taken();
+    /// Its sides, but a wait of `for` goes on while only an excused site's absence has brought the value back.
+    pub fn sides_beside(&self, with_excused: Option<&Absences<'_>>) -> Sides {
+        let sides = self.sides();
+        let may_go_on = self.state.opening.is_some() && sides.seen != Some(Level::Across);
+        match with_excused.filter(|_| may_go_on && sides.opens != Some(true)) {
+            Some(absences) => Sides { opens: Reading { absences, ..*self }.opens(), ..sides },
+            None => sides,
+        }
+    }
+
+    fn is_explained(&self, filled: Option<&[i128]>, has_excused: bool) -> bool {
         // A site for which a page was withheld may be missing by now.
         if filled.is_none() && !has_excused && self.state.incident.is_none() {
             return false;
         }
-        let (absences, sums) = (self.absences, filled.as_deref().unwrap_or(self.sums));
+        let (absences, sums) = (self.absences, filled.unwrap_or(self.sums));
         let sums =
             absences.before_restarts(self.key, self.sums).filter(|_| has_excused).unwrap_or(sums.into());
         let sums = absences.presume(self.key, &sums, self.as_if_calm());

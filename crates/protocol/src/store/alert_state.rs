@@ -51,12 +51,17 @@ pub enum Page {
     Withheld {
         /// The incident that it would have had.
         incident: Incident,
-        /// Since when it has been across with that input too.
+        /// Since when it has been across with the absent sites too.
         free_since: Option<Tick>,
     },
     /// The alert has recovered only without a site that is away on maintenance, so its incident is still live.
     Kept {
         /// Since when nothing has held that incident.
+        free_since: Option<Tick>,
+    },
+    /// The alert is pending, and has been so for a time only for lack of such a site.
+    Pending {
+        /// Since when it has been across with that site too.
         free_since: Option<Tick>,
     },
 }

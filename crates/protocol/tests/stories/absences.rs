@@ -366,6 +366,19 @@ fn keeping_a_silent_key_for_its_wait_leaves_the_fingerprint_alone() {
 }
 
 #[test]
+fn a_silent_customer_is_forgotten_beside_a_site_that_has_long_been_dead() {
+    let mut stage = staged(&totals("below = 50\nforget_after = '20s'")[1], [100; 3]);
+    stage.stop(0);
+    stage.run_to(190.0);
+    set_totals(&mut stage, [0; 3]);
+    stage.run_to(220.0);
+    assert_eq!(told(&stage), ["firing"]);
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    stage.run_to(235.0);
+    assert_eq!(told(&stage), ["firing", "resolved"]);
+}
+
+#[test]
 fn a_customer_whose_only_site_dies_pages() {
     for (wait, takes_over) in
         ["", "for = '5s'", "for = '10s'"].into_iter().flat_map(|it| [(it, false), (it, true)])

@@ -201,6 +201,58 @@ fn a_small_source_that_is_down_is_no_outage_of_its_whole_site() {
 }
 
 #[test]
+fn a_page_that_refused_records_have_put_off_has_no_second_wait() {
+    for config in totals("below = 270\nfor = '30s'") {
+        let mut stage = staged(&config, [100; 3]);
+        refuse(&mut stage, Caveat::InputBlocked);
+        set_totals(&mut stage, [0, 100, 100]);
+        stage.run_to(140.0);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.run_to(170.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_wait_goes_on_while_its_failing_site_restarts_on_maintenance() {
+    for config in totals("above = 270\nfor = '45s'") {
+        let mut stage = staged(&config, [1; 3]);
+        excuse(&mut stage);
+        set_totals(&mut stage, [900, 1, 1]);
+        stage.run_to(52.0);
+        stage.stop(0);
+        stage.run_to(70.0);
+        assert!(!stage.was_uncertain_since(30.0), "{config}");
+        stage.restart_with(0, true);
+        stage.run_to(75.0);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.run_to(96.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn an_excused_sites_absence_is_no_part_of_a_pages_wait() {
+    for (config, takes_over) in
+        totals("below = 270\nfor = '60s'").iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut stage = staged(config, [100; 3]);
+        LOSSES[0](&mut stage);
+        stage.run_to(70.0);
+        set_totals(&mut stage, [100, 100, 0]);
+        stage.run_to(85.0);
+        if takes_over {
+            stage.restore(stage.back_up());
+        }
+        stage.run_to(129.0);
+        assert!(matches!(status(&stage), Status::Firing(_)), "{takes_over} {config}");
+        assert_eq!(told(&stage), [""; 0], "{takes_over} {config}");
+        stage.run_to(150.0);
+        assert_eq!(told(&stage), ["firing"], "{takes_over} {config}");
+    }
+}
+
+#[test]
 fn a_withheld_page_waits_out_its_for() {
     for config in totals("below = 270\nfor = '8s'") {
         let mut stage = staged(&config, [100; 3]);

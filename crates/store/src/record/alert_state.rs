@@ -30,10 +30,12 @@ impl From<&AlertState> for schema::AlertState {
                 None
             },
             is_kept: matches!(state.page, Page::Kept { .. }),
-            free_since: if let Page::Kept { free_since } | Page::Withheld { free_since, .. } = state.page {
-                free_since.map(|it| it.0)
-            } else {
-                None
+            has_own_wait: matches!(state.page, Page::Pending { .. }),
+            free_since: match state.page {
+                Page::Kept { free_since }
+                | Page::Withheld { free_since, .. }
+                | Page::Pending { free_since } => free_since.map(|it| it.0),
+                Page::Follows => None,
             },
             ..Self::default()
         }
@@ -67,6 +69,7 @@ impl From<schema::AlertState> for AlertState {
             page: match stored.withheld {
                 Some(incident) => Page::Withheld { incident: incident.into(), free_since },
                 None if stored.is_kept => Page::Kept { free_since },
+                None if stored.has_own_wait => Page::Pending { free_since },
                 None => Page::Follows,
             },
         };

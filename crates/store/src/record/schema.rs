@@ -449,6 +449,8 @@ pub struct AlertState {
     pub is_kept: bool,
     #[prost(uint64, optional, tag = "22")]
     pub free_since: Option<u64>,
+    #[prost(bool, tag = "23")]
+    pub has_own_wait: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -12,6 +12,11 @@ use crate::{Incident, Phase, SiteId, Tick};
 pub(in crate::monitor) struct Uncounted {
     /// Whether the value would not be across with it.
     pub explains: bool,
+    /// Whether absent sites alone do that. Such a time is no part of the page's `for`. Records that a site never took are
+    /// in no true value, so they put off a page and not its wait.
+    pub stops_wait: bool,
+    /// Whether the sites at hand can be across by their own fault. Under a total that fires on silence, they all are.
+    pub may_fail_elsewhere: bool,
     /// The sites to wait for, in order, if the failure may be going on there.
     pub holders: Option<Vec<SiteId>>,
 }
@@ -21,7 +26,7 @@ pub(super) enum Paging {
     /// The alert's incident is the page, if it has one.
     #[default]
     Follows,
-    /// Nobody has been told of its incident. It may be waiting out its `for` again, since this tick.
+    /// Nobody has been told of its incident, which may still be pending. The page's own `for` has run since this tick.
     Withheld(Option<Tick>),
     /// It has recovered, and its page is still open.
     Kept(Box<Kept>),
@@ -44,6 +49,7 @@ impl Paging {
                 state.incident = Some(incident);
                 Self::Withheld(free_since)
             }
+            Page::Pending { free_since } => Self::Withheld(free_since),
             Page::Kept { free_since } => {
                 let (holders, movers) =
                     (std::mem::take(&mut state.holders), std::mem::take(&mut state.movers));
@@ -60,7 +66,10 @@ impl Paging {
             Self::Follows => None,
             &Self::Withheld(free_since) => Some(AlertState {
                 incident: None,
-                page: Page::Withheld { incident: state.incident?, free_since },
+                page: match state.incident {
+                    Some(incident) => Page::Withheld { incident, free_since },
+                    None => Page::Pending { free_since },
+                },
                 ..state.clone()
             }),
             Self::Kept(kept) => {
@@ -94,13 +103,27 @@ impl Alert {
 
     /// The incident that opens at `tick`. A page that was kept is its page, unless it is a failure elsewhere.
     pub(super) fn next_incident(&mut self, tick: Tick, uncounted: &Uncounted) -> Incident {
-        let (new, is_first) = (Incident::opening_at(tick), self.page().is_none());
-        let is_late = self.state.pending_since().unwrap_or(tick) >= self.relapses_until;
-        let paging = if is_first && uncounted.explains { Paging::Withheld(None) } else { Paging::Follows };
+        let (new, since) = (Incident::opening_at(tick), self.state.pending_since().unwrap_or(tick));
+        let is_late = since >= self.relapses_until && uncounted.may_fail_elsewhere;
+        let free_since = if let Paging::Withheld(own) = self.paging { own } else { Some(since) };
+        let free_since = free_since.filter(|_| !uncounted.stops_wait);
+        let is_due = self.page().is_some() || self.is_page_due(tick, free_since, uncounted);
+        let paging = if is_due { Paging::Follows } else { Paging::Withheld(free_since) };
         let Paging::Kept(kept) = std::mem::replace(&mut self.paging, paging) else { return new };
         let is_away = |site| uncounted.holders.as_ref().is_some_and(|it| it.contains(site));
         let is_elsewhere = is_late && !uncounted.explains && kept.state.holders.iter().any(is_away);
         kept.state.incident.filter(|_| !is_elsewhere).unwrap_or(new)
+    }
+
+    fn is_page_due(&self, tick: Tick, free_since: Option<Tick>, uncounted: &Uncounted) -> bool {
+        !uncounted.explains && free_since.is_some_and(|since| tick.0.abs_diff(since.0) >= self.waits.fire)
+    }
+
+    /// A page has a wait of its own only within its alert's wait or incident.
+    pub(super) fn end_wait_of_page(&mut self) {
+        if let (Paging::Withheld(_), None, None) = (&self.paging, self.state.incident, self.state.opening) {
+            self.paging = Paging::Follows;
+        }
     }
 
     /// Its incident is about to end.
@@ -118,12 +141,15 @@ impl Alert {
 
     /// Lets the page follow again once nothing keeps it from that.
     pub(super) fn release_page(&mut self, tick: Tick, seen: Option<Level>, uncounted: &Uncounted) {
-        let is_open = self.is_open();
         match &mut self.paging {
-            Paging::Withheld(free_since) => {
-                let is_free = is_open && seen == Some(Level::Across) && !uncounted.explains;
-                *free_since = free_since.or(Some(tick)).filter(|_| is_free);
-                if free_since.is_some_and(|since| tick.0.abs_diff(since.0) >= self.waits.fire) {
+            Paging::Follows if uncounted.stops_wait && self.state.opening.is_some() => {
+                self.paging = Paging::Withheld(None);
+            }
+            &mut Paging::Withheld(free_since) => {
+                let is_free = seen == Some(Level::Across) && !uncounted.stops_wait;
+                let free_since = free_since.or(Some(tick)).filter(|_| is_free);
+                self.paging = Paging::Withheld(free_since);
+                if self.is_open() && self.is_page_due(tick, free_since, uncounted) {
                     (self.paging, self.state.incident) = (Paging::Follows, Some(Incident::opening_at(tick)));
                 }
             }
@@ -144,7 +170,7 @@ impl Alert {
                     self.paging = Paging::Follows;
                 }
             }
-            _ => {}
+            Paging::Follows => {}
         }
     }
 

@@ -108,9 +108,10 @@ impl LedgerProver {
                     Statement::Lends { key, floor } if floor > 0 => {
                         // A floor under a total includes the site's share of the limit, which none of its records made.
                         let share = stated(site).map_or(0.0, |it| it.terms.share.fraction());
-                        let own = self
-                            .zones_of(key)
-                            .map(|it| (floor as f64 - it.calm(share, &no_sums).max(0.0)) * it.unit());
+                        let own = self.zones_of(key).map(|it| {
+                            (floor as f64 - it.calm(share, &no_sums).max(0.0)) * it.unit()
+                                / it.harmless_record()
+                        });
                         draft.floors.extend(own.filter(|own| *own > 0.0).map(|own| (key, [own])));
                     }
                     _ => {}
