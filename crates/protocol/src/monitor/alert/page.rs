@@ -119,6 +119,11 @@ impl Alert {
         !uncounted.explains && free_since.is_some_and(|since| tick.0.abs_diff(since.0) >= self.waits.fire)
     }
 
+    /// The tick from which on a cut could end the page's own wait.
+    pub fn wait_of_page_ends(&self) -> Option<Tick> {
+        if let Paging::Withheld(since) = self.paging { Some(since? + self.waits.fire) } else { None }
+    }
+
     /// A page has a wait of its own only within its alert's wait or incident.
     pub(super) fn end_wait_of_page(&mut self) {
         if let (Paging::Withheld(_), None, None) = (&self.paging, self.state.incident, self.state.opening) {
