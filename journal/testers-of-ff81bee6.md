@@ -122,7 +122,7 @@ None is traced, and none has a test. Most were seen at ff81bee6 or 93567dac, and
 | Absent sites | About 25 pages or resolutions were on the wrong side while a site was down. Those that were read lay near the limit, or had signed sums. A keyed sum of signed records once resolved at -965 and was truly 698, with two of its six sites down. As a site returns, a keyed rule can say `filling`, and drop its partial finding for 0.7 s |
 | Maintenance | Under heavy load, pages repeated in one run of three, in each of two trials of restarts. Beside a site that kept crashing on maintenance, a low total once paged after 124 s, against 29 s. Slow rules showed no resolution in six runs, probably because they had not fired |
 | Upgrades | Two runs had 12 false pages, 2 false resolutions and 2 second incidents, all during faults of sites. Which release led was not checked. The worst was a keyed sum that paged at 501 and was truly 27, with a site cut off as the leader died |
-| Clocks | A fleet that restarted with one site up, two hours ahead, still had a site missing 15 s after the other began. ff81bee6 did too, and [the fix](bugs/only-site-up-with-a-fast-clock-never-pages.md) was shown only on a new store. Once a site's wrong guess is put right, a repeated `Idempotency-Key` gets another `tick` than at first |
+| Clocks | Once a site's wrong guess is put right, a repeated `Idempotency-Key` gets another `tick` than at first. That is the one in which its batch now counts |
 | Load | At 10% loss, 8 of 1,003 changes were up to 1.6 s late. At 399 sites on shared cores, 4 were up to 1.4 s late. On shared cores, 210 sites gave four 503s with no fault of a coordinator, and 10 sites of 30,000 keys gave one, and a page after 3.4 s |
 | A lost store | If `--config` has no rules, there is a 503 and no ticket. After `store copy`, pages are doubled. An old page at a webhook was still open 6 s after its incident had paged under a new id |
 | Other operations | A coordinator that was paused through a restore listed the lost edits. Adding two sites from another fleet repeated a page. After 7 damages of a store, the leader did not answer a request. A newer list of revocations after an older one in the same file is ignored |

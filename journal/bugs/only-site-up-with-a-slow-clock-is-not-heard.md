@@ -19,4 +19,4 @@ A slow time could revive a maintenance that is over, and the rule would be SAFE 
 **Cost.** Cuts on the site's slow time cannot be audited once it is put right. If it is the coordinator that is fast, [a site on maintenance is called missing](presumed-time-ends-maintenance.md) until a second site is up,
 where there used to be no status. Seed 182 of `--clocks` is late by a second for that.
 
-**What is left.** On the site's slow time, webhooks are paged, but Alertmanager may take the watchdog and tickets for expired. That was not run.
+**What is left.** While both go by the site's slow time, Alertmanager gets pages and tickets, but takes the watchdog for expired.

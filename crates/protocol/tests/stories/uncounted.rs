@@ -329,6 +329,7 @@ fn a_restart_puts_off_the_page_of_a_real_fall_for_only_a_lease() {
 fn assert_one_page_through_a_return(has_restarted: bool, retry_ms: u64) {
     for config in totals("above = 270") {
         let mut stage = staged(&config, [0, 100, 100]);
+        stage.span = Some(safezone_protocol::Span { first: 1, last: 1 });
         set_totals(&mut stage, [100; 3]);
         stage.run_to(45.0);
         stage.cut_off.insert((0, 0));
