@@ -17,10 +17,12 @@ impl Reading<'_> {
     pub fn hold(&self, sides: Sides) -> Hold {
         let (state, is_back) = (self.state, sides.seen == Some(Level::Back));
         let Some(phase) = self.phase() else { return Hold::default() };
+        let is_seen_well = || {
+            !self.has_too_few_records()
+                || excess_under(&self.rule().condition)(self.sums).is_some_and(|excess| excess <= 0.0)
+        };
         let has_deserted = |site: &SiteId| {
-            is_back
-                && self.absences.get(*site).is_some_and(|it| !self.had_left(it))
-                && !self.lacks_only_records(self.sums)
+            is_back && self.absences.get(*site).is_some_and(|it| !self.had_left(it)) && is_seen_well()
         };
         let mut hold = Hold {
             deserters: state.movers.iter().map(|it| it.site).filter(has_deserted).collect(),

@@ -438,13 +438,7 @@ impl<'a> Absences<'a> {
             let refused = self.stand_in(absent, key, filling).unwrap_or_default();
             add_scaled(self.rule, &mut at_hand, &refused, repeat(1.0));
         }
-        let kept = |((now, expected), total): ((&i128, i128), &i128)| {
-            // Negative records are no part of a total that could fall with the rest.
-            let is_telling =
-                (1..=*total).contains(&expected) && expected as f64 >= TELLING_PART * *total as f64;
-            if is_telling { (*now as f64 / expected as f64).clamp(0.0, 1.0) } else { 1.0 }
-        };
-        Some(at_hand.iter().zip(expected).zip(total).map(kept).collect())
+        Some(parts_kept(&at_hand, &expected, total))
     }
 
     /// Whether the floors that absent sites last kept under a key, whose sums they never sent, make up for these sums.
@@ -464,6 +458,17 @@ impl<'a> Absences<'a> {
                 .as_ref()
                 .is_some_and(|(zone, record)| zone.margin(1.0, sums) + floors * record >= 0.0)
     }
+}
+
+/// For each sum, the part that some sites have `now` of what they had `before`, when all sites had `total`. It is 1 where
+/// that tells nothing of the others.
+pub(super) fn parts_kept(now: &[i128], before: &[i128], total: &[i128]) -> Vec<f64> {
+    let kept = |((&now, &before), &total): ((&i128, &i128), &i128)| {
+        // Negative records are no part of a total that could fall with the rest.
+        let is_telling = (1..=total).contains(&before) && before as f64 >= TELLING_PART * total as f64;
+        if is_telling { (now as f64 / before as f64).clamp(0.0, 1.0) } else { 1.0 }
+    };
+    now.iter().zip(before).zip(total).map(kept).collect()
 }
 
 /// Whether sums cover under [`ABSENCE_TICKS`] of a window, and not all of it.

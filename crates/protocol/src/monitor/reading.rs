@@ -326,7 +326,9 @@ impl Reading<'_> {
         let unheard =
             hiding.clone().filter(|it| was_in_it(it) && (is_outdated(it) || !self.has_stand_in(it)));
         let unheard = Vec::from_iter(unheard.map(|it| it.site).chain(crowded()));
-        let movers = Vec::from_iter(hiding.map(|it| it.site).filter(|site| self.blame_of(*site) > 0));
+        // A page parts from its status only for an excused site's sums, or for the lack of them.
+        let movers = hiding.map(|it| it.site).filter(|site| !self.excused.contains(site));
+        let movers = Vec::from_iter(movers.filter(|site| self.blame_of(*site) > 0));
         // A key's few records may have moved to any site since the movers were found.
         let sees_nothing = self.has_too_few_records()
             && state.presumed == Recovery::NotBegun

@@ -1,7 +1,7 @@
 //! Input that no status counts, and that a page must allow for: see [`super::alert::Uncounted`].
 
 use super::alert::{Level, Sides, Uncounted};
-use super::presumed::{Absences, Lack};
+use super::presumed::{Absences, Lack, parts_kept};
 use super::reading::Reading;
 use super::stand_ins::{StandIn, add_scaled};
 use crate::store::AlertState;
@@ -90,8 +90,10 @@ impl Reading<'_> {
             self.not_taken(*site, gaps, stand_in).map(|sums| (*site, sums))
         });
         let by_site = std::collections::BTreeMap::from_iter(restarted.chain(refusing));
-        let all = by_site.values().map(Vec::as_slice).chain([self.sums]);
-        let filled = (!by_site.is_empty()).then(|| super::add_up(self.sums.len(), all))?;
+        let mut filled = (!by_site.is_empty()).then(|| self.sums.to_vec())?;
+        let all = super::add_up(filled.len(), by_site.values().map(Vec::as_slice));
+        let kept = self.kept_elsewhere(by_site.keys().copied()).unwrap_or_default();
+        add_scaled(rule, &mut filled, &all, kept.into_iter().chain(std::iter::repeat(1.0)));
         // A source that is down may have died with its service. Most of a total is not made up on the word of such sources.
         let had = Vec::from_iter(by_site.iter().filter_map(|(site, fall)| self.of_down_sources(*site, fall)));
         let lost = super::add_up(filled.len(), had.iter().map(Vec::as_slice));
@@ -99,6 +101,22 @@ impl Reading<'_> {
             .zip(&filled)
             .all(|(lost, all)| lost.unsigned_abs() <= all.unsigned_abs() / 2)
             .then_some(filled)
+    }
+
+    /// For each sum, the part of it that the other sites have kept since these last took all their records. What these have
+    /// not taken has fallen as much, or else one full disk would hide an outage everywhere.
+    fn kept_elsewhere(&self, sites: impl Iterator<Item = SiteId>) -> Option<Vec<f64>> {
+        let (absences, key) = (self.absences, self.key);
+        let sites = Vec::from_iter(sites.filter(|site| absences.is_at_hand(*site)));
+        let word = |site: &SiteId| {
+            let restarted = absences.downtimes.iter().find(|it| it.0 == *site).map(|it| it.2);
+            Some(&absences.get(*site).and_then(|it| it.stand_in).or(restarted)?.word)
+        };
+        let words: Vec<_> = sites.iter().map(word).collect::<Option<_>>()?;
+        let total = words.iter().map(|it| it.totals.get(key)).min()??;
+        let theirs = super::add_up(total.len(), words.iter().filter_map(|it| it.sums.get(key)));
+        let now = absences.without(key, &self.elsewhere(&[])?, &sites)?;
+        Some(parts_kept(&now, &super::difference(total, &theirs), total))
     }
 
     /// What a site's sources that are down had in the window, going by how fast its sums have fallen since.

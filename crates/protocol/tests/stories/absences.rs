@@ -379,6 +379,22 @@ fn a_silent_customer_is_forgotten_beside_a_site_that_has_long_been_dead() {
 }
 
 #[test]
+fn a_failing_customer_does_not_page_again_after_a_moment_with_no_records_at_hand() {
+    let config = format!("{KEYED_CONFIG}value = 'mean(status >= 500)'\nabove = 0.3\nmin_records = 10");
+    let mut stage = staged(&config, [0; 3]);
+    for (site, records) in [20, 0, 0].into_iter().enumerate() {
+        stage.set(site, "acme", [records; 2]);
+    }
+    stage.run_to(50.0);
+    stage.stop(0);
+    stage.run(5_000);
+    crate::incidents::assert_held_by(&stage, 0, &config);
+    stage.set(1, "acme", [20; 2]);
+    stage.run(5_000);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+#[test]
 fn a_customer_whose_only_site_dies_pages() {
     for (wait, takes_over) in
         ["", "for = '5s'", "for = '10s'"].into_iter().flat_map(|it| [(it, false), (it, true)])

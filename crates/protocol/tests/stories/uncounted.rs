@@ -253,6 +253,34 @@ fn an_excused_sites_absence_is_no_part_of_a_pages_wait() {
 }
 
 #[test]
+fn an_excused_site_that_was_seen_to_recover_holds_no_page() {
+    for config in totals("above = 270\nkeep_firing_for = '30s'") {
+        let mut stage = staged(&config, [1; 3]);
+        excuse(&mut stage);
+        set_totals(&mut stage, [900, 1, 1]);
+        stage.run_to(60.0);
+        set_totals(&mut stage, [1; 3]);
+        stage.run_to(72.0);
+        stage.stop(0);
+        stage.run_to(95.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_site_that_refuses_records_hides_no_fall_that_the_others_show() {
+    for config in totals("below = 90") {
+        let mut stage = staged(&config, [100; 3]);
+        refuse(&mut stage, Caveat::InputBlocked);
+        set_totals(&mut stage, [0, 100, 100]);
+        stage.run_to(50.0);
+        set_totals(&mut stage, [0, 20, 20]);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
 fn a_withheld_page_waits_out_its_for() {
     for config in totals("below = 270\nfor = '8s'") {
         let mut stage = staged(&config, [100; 3]);
