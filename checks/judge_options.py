@@ -345,6 +345,3 @@ JUDGES = {
     only_an_excused_sites_records_hold_a_page: "page",
     a_missing_site_is_one_alert: "page",
 }
-
-# These fail in some runs, each for the open bug in journal/bugs that it names.
-KNOWN_FAILURES = {only_an_excused_sites_records_hold_a_page: "excused-bystander-holds-a-page"}

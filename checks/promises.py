@@ -86,8 +86,6 @@ def report(folder):
         title = f"{promise:<6}{check.__name__.replace('_', ' ')}"
         more, complaints = summary(title, check(record, truth), lambda at: f"at {at:.0f}, near: {diagnosis(record, truth, at)}")
         lines += more
-        if complaints and check in judge_options.KNOWN_FAILURES:
-            lines.append(f"      known failure: {judge_options.KNOWN_FAILURES[check]}")
         broken[check.__name__] = len(complaints)
     return lines, broken
 
@@ -100,8 +98,7 @@ def main():
         reports = pool.map(report, folders, chunksize=1)
     for lines, _ in reversed(reports):
         print("\n".join(lines), flush=True)
-    known = {check.__name__ for check in judge_options.KNOWN_FAILURES}
-    broken = sum(count for _, counts in reports for name, count in counts.items() if name not in known)
+    broken = sum(count for _, counts in reports for count in counts.values())
     if not args.short:
         records = [(folder / RECORD, counts) for folder, (_, counts) in zip(folders, reports) if (folder / RECORD).exists()]
         print("mutated records")
@@ -112,7 +109,7 @@ def main():
     if broken or args.out or args.judge:
         print(f"{broken} checks failed. The records are in {out}")
     else:
-        print("No check failed, apart from any known failure.")
+        print("No check failed.")
         shutil.rmtree(out)
     return 1 if broken or not reports else 0
 

@@ -143,7 +143,8 @@ pub(super) struct StandIn {
 }
 
 impl StandIn {
-    /// Takes another site's last sums out of its totals, if those have them.
+    /// Takes another site's last sums out of its totals, if those have them. Negative ones stay, or their return would
+    /// look like a fall.
     fn leave_out(&mut self, other: &Self) {
         let Rows { keys, numbers } = &mut self.word.totals;
         if keys.is_empty() || other.since < self.word.totals_tick.min(self.since) {
@@ -152,7 +153,7 @@ impl StandIn {
         let dims = numbers.len() / keys.len();
         for (key, total) in keys.iter().zip(numbers.chunks_exact_mut(dims)) {
             let sums = other.word.part_of_totals(*key).unwrap_or_default();
-            total.iter_mut().zip(sums).for_each(|(total, sum)| *total = total.saturating_sub(*sum));
+            total.iter_mut().zip(sums).for_each(|(total, sum)| *total = total.saturating_sub((*sum).max(0)));
         }
     }
 

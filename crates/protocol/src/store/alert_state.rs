@@ -39,6 +39,12 @@ pub struct AlertState {
     /// Whether its page has parted from its status.
     #[serde(default)]
     pub page: Page,
+    /// Before this tick, a held incident that crosses again is the same one.
+    #[serde(default)]
+    pub relapses_until: Tick,
+    /// Unless that incident was its holders' alone. Then only a value that hovers at the limit is no new failure.
+    #[serde(default)]
+    pub is_theirs: bool,
 }
 
 /// How a page stands to its alert's status. Input that no status counts may neither open nor end one.

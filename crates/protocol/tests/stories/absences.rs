@@ -192,6 +192,20 @@ fn a_value_that_hovers_beside_a_missing_culprit_pages_only_once_it_stays_across(
 }
 
 #[test]
+fn a_takeover_does_not_forget_that_a_value_hovers_beside_a_missing_culprit() {
+    for config in totals("above = 270") {
+        let mut stage = beside_a_missing_culprit(&config);
+        stage.cut_off.insert((0, 0));
+        stage.restore(stage.back_up());
+        for total in [260, 280].repeat(3) {
+            set_totals(&mut stage, [0, total, 0]);
+            stage.run(4_000);
+        }
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
 fn a_failure_that_grows_beside_a_missing_culprit_pages_at_once() {
     for config in totals("above = 270") {
         let mut stage = beside_a_missing_culprit(&config);
@@ -290,6 +304,23 @@ fn a_page_ends_when_its_rules_last_site_is_retired() {
     }
 }
 
+/// See journal/bugs/page-outlives-its-rules-last-site.md.
+#[test]
+#[should_panic(expected = "the page is still open")]
+fn a_page_ends_when_its_rules_last_site_is_relabelled() {
+    for config in configs("sites = \"region == 'eu'\"") {
+        let mut stage = Stage::with_config(1, &config);
+        stage.run(3_000);
+        stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "eu".into()));
+        set_failing(&mut stage, 1, true);
+        stage.run(10_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "us".into()));
+        stage.run(150_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open: {config}");
+    }
+}
+
 #[test]
 fn a_mistyped_label_resolves_nothing_although_a_site_was_once_retired() {
     for config in configs("sites = \"region == 'eu'\"") {
@@ -351,6 +382,38 @@ fn a_dead_bystander_with_no_sums_does_not_hold_the_page_of_a_mean() {
 #[test]
 fn a_dead_bystander_with_no_sums_does_not_hold_the_page_of_a_total() {
     totals("above = 270").iter().for_each(|config| assert_resolves_beside_a_dead_bystander(config));
+}
+
+/// See journal/bugs/dead-bystander-with-no-sums-holds-a-page.md.
+#[test]
+#[should_panic(expected = "the page is still open")]
+fn a_dead_bystander_does_not_hold_a_page_after_an_edit_of_the_value() {
+    let [config, _] = totals("above = 270");
+    let mut stage = staged(&config, [1; 3]);
+    set_totals(&mut stage, [900, 1, 1]);
+    stage.run_to(40.0);
+    stage.stop(2);
+    stage.run_to(55.0);
+    stage.apply_rules(&config.replace("sum(x)", "sum(abs(x))"));
+    stage.run_to(60.0);
+    assert_eq!(told(&stage), ["firing"]);
+    set_totals(&mut stage, [1; 3]);
+    stage.run_to(80.0);
+    assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open");
+}
+
+/// See journal/bugs/takeover-during-a-site-restart-pages-falsely.md.
+#[test]
+#[should_panic(expected = "the absence has paged")]
+fn an_edit_of_the_value_pages_nobody_for_an_absence() {
+    let [config, _] = totals("above = 10");
+    let mut stage = staged(&config, [-500, 100, 0]);
+    stage.cut_off.insert((0, 0));
+    stage.run(15_000);
+    assert_eq!(told(&stage), [""; 0]);
+    stage.apply_rules(&config.replace("sum(x)", "sum(x * abs(x))"));
+    stage.run(15_000);
+    assert_eq!(told(&stage), [""; 0], "the absence has paged");
 }
 
 #[test]

@@ -280,6 +280,20 @@ fn a_site_that_refuses_records_hides_no_fall_that_the_others_show() {
     }
 }
 
+/// See journal/bugs/stopped-scrape-raises-a-page.md.
+#[test]
+#[should_panic(expected = "the outage has not paged")]
+fn an_outage_that_takes_one_sites_source_down_pages_by_its_deadline() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config, [100; 3]);
+        refuse(&mut stage, Caveat::SourceDown);
+        set_totals(&mut stage, [0, 100, 100]);
+        stage.run_to(100.0);
+        assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
+        assert_eq!(told(&stage), ["firing"], "the outage has not paged: {config}");
+    }
+}
+
 #[test]
 fn a_withheld_page_waits_out_its_for() {
     for config in totals("below = 270\nfor = '8s'") {

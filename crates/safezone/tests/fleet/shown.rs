@@ -162,6 +162,26 @@ async fn a_change_ends_the_incident_of_a_rule_that_gains_a_by() {
     assert!(is_ended, "no change ends the incident");
 }
 
+/// See journal/bugs/no-event-ends-a-displaced-incident.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "no event ends the incident")]
+async fn an_event_ends_the_incident_of_a_rule_that_is_removed() {
+    let cluster = Cluster::start(Spec::new(BINARY, config(0, ""), 1)).await.unwrap();
+    send(&cluster, 0, json!([{"x": 99, "v": 1}])).await.unwrap();
+    let firing = until(&cluster, "/v1/rules/r", "/status", "FIRING").await.unwrap();
+    let other = config(0, "").replace("name = 'r'", "name = 'other'");
+    client(&cluster.urls(Role::Coordinator)).apply(&other, false).await.unwrap();
+    until(&cluster, "/v1/incidents?state=ended", "/total", 1).await.unwrap();
+    let request = cluster.http().get(format!("{}/v1/events", cluster.url(COORDINATOR)));
+    let mut stream = request.header("last-event-id", firing["epoch"].to_string()).send().await.unwrap();
+    let mut text = String::new();
+    // A comment comes once there is nothing else to send.
+    while !text.ends_with(":\n") {
+        text += str::from_utf8(&stream.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    assert!(text.contains(r#""state":"ended""#), "no event ends the incident");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_looked_up_value_names_a_site_that_is_away_on_maintenance() -> Result<()> {
     let mut cluster = Cluster::start(Spec::new(BINARY, config(0, "'v'"), 2)).await?;

@@ -30,6 +30,8 @@ impl From<&AlertState> for schema::AlertState {
                 None
             },
             is_kept: matches!(state.page, Page::Kept { .. }),
+            relapses_until: state.relapses_until.0,
+            is_theirs: state.is_theirs,
             has_own_wait: matches!(state.page, Page::Pending { .. }),
             free_since: match state.page {
                 Page::Kept { free_since }
@@ -66,6 +68,8 @@ impl From<schema::AlertState> for AlertState {
             gap: stored.gap,
             is_across_again: stored.is_across_again,
             keeps_up: stored.keeps_up,
+            relapses_until: Tick(stored.relapses_until),
+            is_theirs: stored.is_theirs,
             page: match stored.withheld {
                 Some(incident) => Page::Withheld { incident: incident.into(), free_since },
                 None if stored.is_kept => Page::Kept { free_since },

@@ -451,6 +451,10 @@ pub struct AlertState {
     pub free_since: Option<u64>,
     #[prost(bool, tag = "23")]
     pub has_own_wait: bool,
+    #[prost(uint64, tag = "24")]
+    pub relapses_until: u64,
+    #[prost(bool, tag = "25")]
+    pub is_theirs: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

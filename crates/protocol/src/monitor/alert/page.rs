@@ -104,7 +104,7 @@ impl Alert {
     /// The incident that opens at `tick`. A page that was kept is its page, unless it is a failure elsewhere.
     pub(super) fn next_incident(&mut self, tick: Tick, uncounted: &Uncounted) -> Incident {
         let (new, since) = (Incident::opening_at(tick), self.state.pending_since().unwrap_or(tick));
-        let is_late = since >= self.relapses_until && uncounted.may_fail_elsewhere;
+        let is_late = since >= self.state.relapses_until && uncounted.may_fail_elsewhere;
         let free_since = if let Paging::Withheld(own) = self.paging { own } else { Some(since) };
         let free_since = free_since.filter(|_| !uncounted.stops_wait);
         let is_due = self.page().is_some() || self.is_page_due(tick, free_since, uncounted);
@@ -132,7 +132,7 @@ impl Alert {
     }
 
     /// Its incident is about to end.
-    pub(super) fn keep_page(&mut self, tick: Tick, uncounted: &Uncounted) {
+    pub(super) fn keep_page(&mut self, uncounted: &Uncounted) {
         let kept = self.page().zip(uncounted.holders.clone()).map(|(incident, holders)| {
             let (incident, movers) = (Some(incident.in_phase(Phase::Held)), self.state.movers.clone());
             Kept {
@@ -140,7 +140,6 @@ impl Alert {
                 free_since: None,
             }
         });
-        self.relapses_until = tick + self.waits.gap - self.waits.recover;
         self.paging = kept.map(Box::new).map_or(Paging::Follows, Paging::Kept);
     }
 
@@ -163,7 +162,7 @@ impl Alert {
                 let all = uncounted.holders.as_deref().unwrap_or_default();
                 // A failure that is seen soon after one has returned may be its own.
                 if !holders.iter().all(|site| all.contains(site)) {
-                    self.relapses_until = tick + self.waits.gap;
+                    self.state.relapses_until = tick + self.waits.gap;
                     holders.clear();
                 }
                 if is_back {
