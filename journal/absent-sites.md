@@ -28,7 +28,7 @@ Of 200 seeds of `sim --still`, 48 had failed, about half for maintenance and hal
 - A keyed total still counts the fall of a site that has since left. Its prover keeps no earlier sums for each site.
 - Whether more records could take a low total across is tried with positive ones only. After new sums, a site whose records are negative holds no such page.
 - Of the first 100 seeds of `sim --still`, two still fail. In 12, a calm key pages beside a site that had lent it no floor, as far as it was traced. In 39, a site is excused again while it is missing, which releases its page by design.
-- Two older failures are not traced: `--dense` 9400017 swallows a failure elsewhere, and `--never-whole` 9300036 keeps a page open for 10 s too long beside lost input.
+- In the plan `9400017-dense`, a holder returns with the sums that it left with, and its incident resumes where the checker wants a new page. In `9300036-never-whole`, a site that lost input holds a page until that has left the window, 10 s longer than the checker allows. Neither was mended.
 - A group under `min_records`, or a forgotten key, still ends its page. The resolution says that there are no data, or that the key is no longer watched.
 - Waits are not dated from the sites' logs, after a partial finding or after a time that nobody judged. That was not tried.
 - A low total's page may now wait two minutes for refused records, and longer while an ended gap is in the window. That narrows its deadline, and `refused_input_delays_no_page` was loosened to match. A share or a difference that only a refusal or a stopped source takes across still pages.

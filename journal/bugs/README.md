@@ -7,8 +7,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
-- [An excused site holds a page that its records do not call for](excused-bystander-holds-a-page.md)
-- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
 - [The checker takes a page for its alert's state](checker-takes-a-page-for-its-alerts-state.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
@@ -19,7 +17,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
-- [A key whose limit is lowered is not paged while a site is missing](lowered-row-is-not-paged-beside-a-missing-site.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
 - [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
@@ -154,6 +151,7 @@ Where a fix left a case open, the known issues list that too.
 - [The dashboard misled in eight ways](dashboard-misleads-in-eight-ways.md)
 - [The dashboard painted a time with no coordinator green](dashboard-paints-outage-safe.md)
 - [A dead bystander holds a page for good](dead-bystander-holds-a-page-for-good.md)
+- [Beside a site that has long been dead, a silent key's page never resolves](dead-bystander-keeps-a-silent-key-for-good.md)
 - [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
 - [A decimal comma split a number into the next column](decimal-comma-splits-into-the-next-column.md)
 - [The default check of ages hid timeouts](default-age-hides-timeouts.md)
@@ -194,6 +192,7 @@ Where a fix left a case open, the known issues list that too.
 - [The metric of etcd's certificate stayed old after a renewal](etcds-expiry-metric-stays-old.md)
 - [A paced storm holds a short incident's end for a second minute](every-minute-holds-a-recovery-past-its-minute.md)
 - [With a whole region missing, the evidence was 57 years old](evidence-is-57-years-old.md)
+- [An excused site holds a page that its records do not call for](excused-bystander-holds-a-page.md)
 - [A site whose certificate has ended takes no records, and its rules stay SAFE](expired-site-stays-safe.md)
 - [`explain` divided a shortened rate by the whole window](explain-divides-a-shortened-rate-by-the-whole-window.md)
 - [After a renewal that failed, `certs list` showed dates that no certificate had](failed-renew-shows-new-dates.md)
@@ -333,10 +332,13 @@ Where a fix left a case open, the known issues list that too.
 - [A lost store forgot to name an accepted loss](lost-store-forgets-to-name-an-accepted-loss.md)
 - [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
 - [A lost store whose `--config` has no rules opened no ticket](lost-store-with-no-rules-opens-no-ticket.md)
+- [A key whose limit is lowered is not paged while a site is missing](lowered-row-is-not-paged-beside-a-missing-site.md)
 - [A false page opens as a maintenance ends and its site returns](maintenance-ends-as-its-site-returns.md)
 - [A region that was away for maintenance kept its rule from being FIRING](maintenance-hides-rules-firing.md)
 - [A rule can be UNCERTAIN for a moment as a site on maintenance goes away](maintenance-is-briefly-uncertain.md)
+- [A restart on maintenance starts `for` again](maintenance-restarts-a-wait.md)
 - [A maintenance runs by the leader's wall clock](maintenance-runs-by-the-leaders-wall-clock.md)
+- [Beside a site on maintenance, a dip that is shorter than `for` pages](maintenance-serves-the-wait-of-a-short-dip.md)
 - [The 257th edit of a store that was behind acted as `store confirm`](many-edits-confirm-a-lost-store.md)
 - [While tens of thousands of one rule's keys change at once, no rule has a status](mass-change-holds-up-other-rules.md)
 - [After a mass recovery, tens of thousands of pages stayed open](mass-recovery-stays-open.md)
@@ -529,6 +531,7 @@ Where a fix left a case open, the known issues list that too.
 - [A typo in `sites` resolved every page of a rule by region](selector-typo-resolves-regions.md)
 - [Fleets that shared an Alertmanager hid each other's death](shared-alertmanager-hides-dead-fleet.md)
 - [A shipper with digests that began its numbers again got 409 for ever](shipper-that-numbers-anew-gets-409-for-ever.md)
+- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A short absence restarts a silent key's wait](short-absence-restarts-the-wait-of-a-silent-key.md)
 - [Alertmanager never hears of an incident that ends before it is sent](short-incident-misses-alertmanager.md)
 - [After an edit of labels, the dashboard's silence missed the open page](silence-misses-page-after-label-edit.md)

@@ -1,14 +1,17 @@
 # An excused site holds a page that its records do not call for
 
-**Open.** Found by `checks/promises.py --short`. It came with [the fix for restarts on maintenance](restart-on-maintenance-resolves-and-pages-again.md).
+**Fixed.** Found by `checks/promises.py --short`. It came with [the fix for restarts on maintenance](restart-on-maintenance-resolves-and-pages-again.md).
 
-**How it shows.** While a site is away on maintenance, a recovered key's page stays open although the value is back with that site's last records too. That lasts for two minutes and the rule's own wait at most. It showed in 3 of 14 runs that shared one machine.
+**How it showed.** While a site was away on maintenance, a recovered key's page stayed open although the value was back with that site's last records too. It showed in 3 of 14 runs that shared one machine.
 
-**Cause.** It is not traced. By reading, the leader has no sums of that site for such a key, or only old ones, and so waits for it.
+**Causes.** The first guess, that the leader lacked that site's sums, was wrong: it had them in every case that was traced. Trials of six maintenances in a row showed three causes.
 
-**Why the fix stays.** Without it, a restart resolves a live page and pages again, which is worse. No mend has been tried.
+| Cause | Fix |
+|---|---|
+| A site with half of the blame held the page whatever it had last said, even if it had been seen to recover | Blame alone parts no page from its status. An excused site holds one by its sums, or if the leader lacks those |
+| A key fell silent everywhere just after a restart, and the restarted site was taken to have missed as many records as before | That guess [falls as the other sites do](stopped-scrape-raises-a-page.md) |
+| A page was rightly kept, the site returned, and the value then stayed between `recover_at` and the limit. The judge wanted it resolved | The judge was wrong, since nothing recovers short of `recover_at`. Its deadline now runs only while the true value is back |
 
-**Test.** The judge `only_an_excused_sites_records_hold_a_page` is expected to fail.
+**Test.** `an_excused_site_that_was_seen_to_recover_holds_no_page`. The judge `only_an_excused_sites_records_hold_a_page` is no longer marked. In four such trials it failed 11 of 151 checks before, and 0 of 166 after.
 
-**What that did to a fault test.** `incidents_follow_the_findings` demanded an open incident exactly while the status is not SAFE, and a review agreed that the promises rule that out on maintenance. It now leaves those two minutes to the new judge, and is unchanged elsewhere.
-**While the new judge is marked, no page that is held or withheld in those minutes fails CI.** The review found its first form too loose, since the excused site did not have to matter. That was mended, and not reviewed again. It still counts the draining records of other missing sites.
+**Cost.** If a site's failure grows after its last sums, and the value is back with those, its page resolves during the maintenance and comes again after it.

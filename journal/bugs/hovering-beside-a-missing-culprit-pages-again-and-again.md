@@ -12,4 +12,4 @@
 
 **Test.** `a_value_that_hovers_beside_a_missing_culprit_pages_only_once_it_stays_across` and `a_failure_that_grows_beside_a_missing_culprit_pages_at_once`.
 
-**Cost.** Such a slight failure elsewhere pages up to a lease later. A takeover forgets that the value hovers, and may page once more.
+**Cost.** Such a slight failure elsewhere pages up to a lease later. A held incident takes about ten more bytes in the store, so that `a_takeover_does_not_forget_that_a_value_hovers_beside_a_missing_culprit`.

@@ -1,9 +1,13 @@
 # A key whose limit is lowered is not paged while a site is missing
 
-**Open.** Found by the simulator, in seed 6300200034 of `--gaps`. It has not been shown on real processes, and no fix has been tried.
+**Fixed.** Found by the simulator, in seed 6300200034 of `--gaps`. It was not shown on real processes.
 
-**How it shows.** A key is across at hand, and a missing site's last sums rightly withhold its page. Its row is then lowered, so that it is across with those sums too. Nobody is paged until the site returns, 11 s later.
+**How it showed.** A key was across at hand, and a missing site's floor rightly withheld its page. Its row was then lowered, so that it was across with that site too. Nobody was paged until the site returned.
 
-**Cause.** It is not traced. The key seems not to be judged again under its new limit.
+**Cause.** A floor is a margin under one limit, and was added unchanged under the new one. The first guess, that the key was not judged again, was wrong.
 
-**Test.** The plan `lowered-row-is-not-paged-beside-a-missing-site` is expected to fail. It did under all of 12 timings.
+**Fix.** A site's last floors are kept as a number of harmless records, whose worth follows the limit in force.
+
+**Test.** The plan `lowered-row-is-not-paged-beside-a-missing-site`.
+
+**Cost.** None. The guess still errs toward waiting, since a floor does not say how many of the site's records had failed.

@@ -12,4 +12,4 @@
 
 **Cost.** One lookup for each event of a record that displaces an incident.
 
-**What is left.** A removed rule has no further change, as the reference says. Every event is a status, and no cut supports one for a rule that is gone. An event of another kind would break the clients of ff81bee6.
+**What is left.** A removed rule has no further change, as the reference says. Every event is a status, and no cut supports one for a rule that is gone. An event of another kind would break the clients of ff81bee6, and was not tried. `an_event_ends_the_incident_of_a_rule_that_is_removed` is expected to fail.

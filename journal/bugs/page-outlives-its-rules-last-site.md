@@ -13,3 +13,5 @@
 **Test.** `a_page_ends_when_its_rules_last_site_is_retired`.
 
 **Cost.** A site that is added again while it still fails pages anew.
+
+**What is left.** `a_page_ends_when_its_rules_last_site_is_relabelled` is expected to fail. The two edits are the same, so only the operator could tell them apart, and no command for that was built.

@@ -1,16 +1,16 @@
 # Some pages still open or end while the data stand still
 
-**Open.** Found by the simulator's `--still`, in about one fresh seed of 50 at `d254b763`. [It was one in four](still-data.md) when that sweep was written.
+**Open,** in part. Found by the simulator's `--still`, in about one fresh seed of 50 at `d254b763`. [It was one in four](still-data.md) when that sweep was written. None of these has been shown on real processes.
 
-**How it shows.** These seeds were sorted by the faults around the wrong page. None has been shrunk, traced, or shown on real processes, and no fix has been tried.
+| Plan | Cause | Fix |
+|---|---|---|
+| `6300403033-still` | A site was excused while it was on its way back, which counted as giving it up | A site that is being heard, or whose absence began on maintenance, is not given up |
+| `6300401067-still` | A maintenance ran out, which made a key of that site known again. Its crossing passed for a failure elsewhere | A total that fires on silence has no failure elsewhere, for a kept page as for a held one |
+| `negative-part-returns-as-a-fall` | A site with a negative sum returned, which looked like a fall of the whole total, and shrank a missing site's last sums | Negative parts stay in the total that a fall is measured from |
+| `6300402027-still` | **Open.** A calm key pages, since the floors of two missing sites were under their true margins. They had been lent while a third was away | None |
+| `12-still` | **Open.** A calm key pages, since its site was lost with the leader, and the store had no floor of it | None |
 
-| Around it | Seeds |
-|---|---|
-| A site goes on maintenance within seconds of its return, and a page ends | 6300401046, 6300401097, 6300403016, 6300403033 |
-| A site restarts as its maintenance ends, and a low total's page ends | 6300401067, 6300402028, 6300403022 |
-| A site returns just before another absence, or during one, and a calm key pages | 6300402027, 6300403060, 6300403069 |
-| A calm key pages 16 s into an absence | 6300400007 |
+A floor is only a lower bound, so the last two look just like a real failure at the sites at hand. To wait for every site whose sums are unknown would put off the first page of every key in a large fleet, where some site is always away.
+That was not built. Both plans are expected to fail.
 
-Seeds 6300420049 and 6300420081 end the page of a rule without keys, and were not sorted.
-
-**Tests.** The plans `6300403033-still`, `6300401067-still` and `6300402027-still` are expected to fail.
+Each plan stands for several seeds, which were sorted by their faults and not traced: 6300401046, 6300401097 and 6300403016 for the first; 6300402028 and 6300403022 for the second; and 6300403060, 6300403069 and 6300400007 for the open ones. Seeds 6300420049 and 6300420081 were not sorted.

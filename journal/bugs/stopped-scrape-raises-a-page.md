@@ -13,3 +13,7 @@
 **Test.** `a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total`, and each cause in `stories/uncounted.rs`.
 
 **Cost.** If an exporter is down because its service has died, a total that needs it pages two minutes after that is noticed, [unless it had most of the total](outage-with-its-exporters-pages-nobody.md). The site's ticket does not wait.
+
+**What is left of that cost.** The true page first waited out its `for` again, and waited even if the other sites showed the same fall. Now refused records put off the page and not its wait, and the guess at them falls as the other sites do.
+The tests are `a_page_that_refused_records_have_put_off_has_no_second_wait` and `a_site_that_refuses_records_hides_no_fall_that_the_others_show`.
+The two minutes remain where the unseen input alone explains the fall, since a stopped scraper and a dead service give the leader the same sums. `an_outage_that_takes_one_sites_source_down_pages_by_its_deadline` is expected to fail.

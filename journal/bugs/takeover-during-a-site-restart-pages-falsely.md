@@ -11,3 +11,5 @@
 **Test.** `neither_an_absence_nor_a_takeover_during_it_pages`.
 
 **Cost.** Up to 256 KiB more in the store. Writing them at every absence would flood it in a rolling restart, so they are paced at 64 kB a second. The bounds of 256 KiB and 10,000 rows of present sites remain, and beyond them a new leader goes by the data at hand.
+
+**What is left.** Nobody has an absent site's sums for a value that is new. There was no time to try a wait for it, and `an_edit_of_the_value_pages_nobody_for_an_absence` is expected to fail.
