@@ -94,5 +94,5 @@ That one took 3.3 s, in which the webhook took only seven pages. It was not trac
 
 ## What was not done
 
-- **Several requests at once to a plain webhook.** Receivers were promised one at a time, and batches exist for those that can take more.
+- **Several requests at once to a plain webhook.** Receivers were promised one at a time, and batches exist for those that can take more. It [came later](bugs/incident-that-opens-with-a-storm-waits-in-it.md).
 - **Saving a storm in segments.** Checkpoints would then be rare, and a new leader could load the newest pages first. They are still whole, and JSON.

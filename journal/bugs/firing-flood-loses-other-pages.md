@@ -17,3 +17,6 @@ Found by the outside review of `010f926`.
 **What was tried.** At first a rule's pages went on leaving after some had been dropped in memory. The randomised test showed that a new leader then sent the dropped ones, which were still in the store, after later ones (seed 64). They now wait for a checkpoint. Seed 479 showed that they must not be recorded as delivered meanwhile.
 
 **Review.** The first test fails when all rules share one bound.
+
+**Late after the outage.** The script still failed now and then, since the other rules' pages were not among the first 1,000. Nothing was lost. Each rule was tried every 2 s on its own timer, so the flood could have the receiver to itself for that long.
+In two of four traced runs, another rule's page came after 5,300 and 6,100 of the flood's. Now the first page that a receiver takes after failures ends every rule's pause: `every_rule_has_its_turn_as_soon_as_a_receiver_is_back`.

@@ -1,12 +1,18 @@
 # An incident that opens with a storm waits in its backlog
 
-**Open.** Found by the outside review of ff81bee6, by reading.
+**Open,** and a sixth as long. Found by the outside review of ff81bee6, by reading.
 
-**How it shows.** A plain webhook gets one page at a time. If it takes five a second, the last of 1,000 groups that cross together is paged after 200 s. Alertmanager and `--batch-webhook` are not affected.
+**How it showed.** A plain webhook got one page at a time. If each took 0.2 s, the last of 1,000 groups that crossed together was paged after 200 s. Alertmanager and `--batch-webhook` are not affected.
 
-**Cause.** A lane has one request open unless it is retrying, and its retries and its progress rest on that.
+**Cause.** A rule had one request open unless it was retrying, although only each group's pages need an order.
 
-**What was weighed.** No code was changed. Open requests must share one epoch, since the receiver may take them in any order and drops a lower one. Sending groups side by side needs that, and lanes that track several first tries. It helps only a receiver that works in parallel.
-Pacing Alertmanager's updates by default was also asked for, but it would give up the promise that Alertmanager gets each change at once.
+**Fix.** A lane tracks its open requests by group. Once pages have waited for 0.5 s, as many may be open as the receiver has taken in the last 0.5 s, up to six.
+So a receiver with one worker has under a second's work queued before another rule's page. One that fails a request meanwhile gets them singly for a minute.
+Open requests share an epoch. A page with a later one waits for them to end, for at most 1 s, and no others join them meanwhile.
 
-**Test.** `the_groups_of_a_storm_are_paged_side_by_side` is expected to fail.
+**Tests.** `the_groups_of_a_storm_are_paged_side_by_side`, the others of `side_by_side.rs`, `the_same_holds_for_groups_that_are_paged_side_by_side` and `a_webhook_that_falls_behind_gets_several_groups_at_once_with_one_epoch`.
+
+**Cost.** Different groups can arrive a few places out of order, and up to 64 pages in a row share an epoch.
+
+**What is left.** The example now takes 34 s. To be in time it needs about 100 open requests, and receivers are promised at most eight, of which two are kept for other rules.
+`a_thousand_pages_of_a_fifth_of_a_second_are_taken_in_time` is expected to fail.

@@ -1,23 +1,32 @@
 //! How long a webhook may take over a page, and when another may leave beside it.
 //!
-//! Pages leave one at a time for as long as the receiver answers within a second. It has five for each, though, and another
-//! rule's page cannot wait so long. That one then leaves too, and the first request stays open.
+//! Pages leave one at a time for as long as the receiver keeps up. It has five seconds for each, though, and another page
+//! cannot wait so long. That one then leaves too, and the first request stays open. A backlog leaves side by side, but
+//! never so fast that a receiver which works on one request at a time has a second's work queued before another rule's page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::paging::Outcome;
+use crate::paging::{Outcome, Room, SLOW_MS};
 
 /// How long a receiver has to answer.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// What the 3 s leave of a page's time, when it is decided at the end of a beat.
-const ALONE: Duration = Duration::from_secs(1);
+const ALONE: Duration = Duration::from_millis(SLOW_MS);
+
+/// Once pages have waited for this long, as many may be open as the receiver has taken in this time.
+const LATELY: Duration = Duration::from_millis(SLOW_MS / 2);
+
+/// A receiver that fails one of several requests may take only one at a time, and gets them so for this long.
+const SINGLY_FOR: Duration = Duration::from_secs(60);
 
 /// Requests that hang never reach this, as each is given up in its time. A queue at a slow receiver can.
 const OPEN_MAX: usize = 8;
+
+/// The last places are kept for rules that have no request open.
+const SIDE_BY_SIDE_MAX: usize = OPEN_MAX - 2;
 
 /// The requests that are open, in the order in which they were made.
 #[derive(Default)]
@@ -25,6 +34,12 @@ pub(crate) struct Patience {
     /// None while one waits for the store's leave to go.
     open: BTreeMap<u64, Option<Times>>,
     made: u64,
+    /// How long the last answer took.
+    last_took: Option<Duration>,
+    /// When the last few pages were taken.
+    taken: VecDeque<Instant>,
+    behind_since: Option<Instant>,
+    singly_until: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -34,9 +49,38 @@ struct Times {
 }
 
 impl Patience {
-    pub fn has_room(&self, now: Instant) -> bool {
-        let is_slow = |times: &Option<Times>| times.is_some_and(|it| now >= it.left + ALONE);
-        self.open.len() < OPEN_MAX && self.open.values().all(is_slow)
+    /// Says whether pages wait that could leave side by side.
+    pub fn note_backlog(&mut self, has_backlog: bool, now: Instant) {
+        self.behind_since = has_backlog.then(|| self.behind_since.unwrap_or(now));
+    }
+
+    /// Which page may leave now, if any.
+    pub fn room(&self, now: Instant) -> Option<Room> {
+        let hangs_after = ALONE.max(2 * self.last_took.unwrap_or(ALONE));
+        let (at_work, width) = (self.younger_than(hangs_after, now), self.width(now));
+        if self.open.len() >= SIDE_BY_SIDE_MAX || at_work >= width {
+            self.has_room(now).then_some(Room::OtherRule)
+        } else if width > 1 && (self.open.is_empty() || !self.has_room(now)) {
+            Some(Room::SideBySide)
+        } else {
+            Some(Room::OtherGroup)
+        }
+    }
+
+    /// Whether no open request is worth waiting for, and one more may be made.
+    fn has_room(&self, now: Instant) -> bool {
+        self.open.len() < OPEN_MAX && self.younger_than(ALONE, now) == 0
+    }
+
+    fn younger_than(&self, age: Duration, now: Instant) -> usize {
+        self.open.values().filter(|times| times.is_none_or(|it| now < it.left + age)).count()
+    }
+
+    /// How many requests the receiver may have to work on.
+    fn width(&self, now: Instant) -> usize {
+        let is_behind = self.behind_since.is_some_and(|since| now >= since + LATELY);
+        let may_widen = is_behind && self.singly_until.is_none_or(|until| now >= until);
+        self.taken.iter().filter(|at| may_widen && now < **at + LATELY).count().max(1)
     }
 
     /// Gives the number of a new request.
@@ -57,8 +101,17 @@ impl Patience {
 
     /// A receiver that works on one request at a time only now begins on the next, so the later ones' time starts afresh.
     pub fn close(&mut self, request: u64, outcome: Outcome, now: Instant) {
-        self.open.remove(&request);
+        let times = self.open.remove(&request).flatten();
+        if outcome == Outcome::Taken {
+            self.taken.push_front(now);
+            self.taken.truncate(SIDE_BY_SIDE_MAX);
+        }
+        let may_be_overloaded = matches!(outcome, Outcome::Unavailable | Outcome::Refused(500..));
+        if may_be_overloaded && self.width(now) > 1 && !self.open.is_empty() {
+            self.singly_until = Some(now + SINGLY_FOR);
+        }
         if outcome != Outcome::TimedOut {
+            self.last_took = times.map(|it| now - it.left).or(self.last_took);
             self.open.range_mut(request..).flat_map(|(_, it)| it).for_each(|it| it.given_up = now + TIMEOUT);
         }
     }
@@ -66,8 +119,6 @@ impl Patience {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
-
     use super::*;
 
     #[test]
@@ -84,6 +135,61 @@ mod tests {
             assert!(queue.iter().all(|request| now < patience.deadline(*request, now)), "it is given up");
         }
         assert_eq!(queue.len(), OPEN_MAX);
+    }
+
+    /// One rule's backlog goes for 10 s to a receiver that takes `each_ms` over a page, and has so many `workers`.
+    /// Gives how many it takes, and the most that are open.
+    fn work_off(each_ms: u64, workers: usize) -> (usize, usize) {
+        let (start, mut patience) = (Instant::now(), Patience::default());
+        let (mut queue, mut taken, mut most) = (VecDeque::new(), 0, 0);
+        for now in (0..10_000).map(|ms| start + Duration::from_millis(ms)) {
+            while let Some((request, _)) = queue.pop_front_if(|(_, left_ms)| *left_ms == 0) {
+                patience.close(request, Outcome::Taken, now);
+                taken += 1;
+            }
+            patience.note_backlog(true, now);
+            while patience.room(now).is_some_and(|room| room != Room::OtherRule) {
+                let request = patience.open();
+                patience.deadline(request, now);
+                queue.push_back((request, each_ms));
+            }
+            most = most.max(queue.len());
+            queue.iter_mut().take(workers).for_each(|(_, left_ms)| *left_ms -= 1);
+        }
+        (taken, most)
+    }
+
+    #[test]
+    fn a_backlog_leaves_side_by_side_and_keeps_places_for_other_rules() {
+        let (taken, most) = work_off(200, usize::MAX);
+        assert!(taken > 250 && most == SIDE_BY_SIDE_MAX, "{taken} were taken, up to {most} at a time");
+    }
+
+    /// See journal/bugs/incident-that-opens-with-a-storm-waits-in-it.md.
+    #[test]
+    #[should_panic(expected = "pages still wait after 10 s")]
+    fn a_thousand_pages_of_a_fifth_of_a_second_are_taken_in_time() {
+        assert!(work_off(200, usize::MAX).0 >= 1000, "pages still wait after 10 s");
+    }
+
+    #[test]
+    fn a_backlog_queues_under_a_seconds_work_at_a_receiver_with_one_worker() {
+        for each_ms in [10, 100, 200, 450, 900, 1900] {
+            let (_, most) = work_off(each_ms, 1);
+            assert!(most == 1 || most as u64 * each_ms < SLOW_MS, "{most} pages of {each_ms} ms");
+        }
+    }
+
+    #[test]
+    fn a_receiver_that_turns_away_a_second_request_gets_one_at_a_time() {
+        let (start, mut patience) = (Instant::now(), Patience::default());
+        let now = start + LATELY;
+        patience.note_backlog(true, start);
+        let requests = [(); 4].map(|()| patience.open());
+        requests[..2].iter().for_each(|it| patience.close(*it, Outcome::Taken, now));
+        assert_eq!(patience.width(now), 2);
+        patience.close(requests[3], Outcome::Unavailable, now);
+        assert_eq!(patience.width(now), 1);
     }
 
     #[test]

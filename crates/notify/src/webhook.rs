@@ -103,10 +103,13 @@ impl Webhook {
         let mut requests = FuturesUnordered::new();
         loop {
             saves.mark_unchanged();
-            self.destination.set_backlog(session.paging.borrow().backlog(&self.receiver));
-            let has_room = lock(&patience).has_room(Instant::now());
-            let next = || session.quietly(|paging| paging.next_pages(&self.receiver, now().steady_ms, most));
-            let Some(pages) = has_room.then(next).flatten() else {
+            let (waiting, failed) = session.paging.borrow().backlog(&self.receiver);
+            self.destination.set_backlog((waiting, failed));
+            lock(&patience).note_backlog(waiting > failed && !self.takes_batches, Instant::now());
+            let room = lock(&patience).room(Instant::now());
+            let next =
+                |room| session.quietly(|it| it.next_pages(&self.receiver, now().steady_ms, most, room));
+            let Some(pages) = room.and_then(next) else {
                 let (pages, outcome): (Vec<Page>, Outcome) = tokio::select! {
                     biased;
                     Some(ended) = requests.next() => ended,

@@ -1235,3 +1235,30 @@ async fn a_webhook_that_one_leader_lacked_gets_the_end_of_its_open_page_and_no_i
         assert!(timeout(Duration::from_millis(200), webhook.bodies.recv()).await.is_err());
     }
 }
+
+#[tokio::test]
+async fn a_webhook_that_falls_behind_gets_several_groups_at_once_with_one_epoch() {
+    let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
+    let (listener, url) = listen().await;
+    let ((sender, mut arrivals), open) = (mpsc::unbounded_channel(), Arc::new(Mutex::new(Vec::new())));
+    let take = async move |Json(page): Json<Value>| {
+        open.lock().unwrap().push(page["epoch"].clone());
+        let _ = sender.send((page["id"].clone(), open.lock().unwrap().clone()));
+        tokio::time::sleep(Duration::from_millis(30)).await;
+        open.lock().unwrap().pop();
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
+    (0..150).for_each(|key| store.commit("keyed", Some(key), true));
+    store.elect(&NotifyArgs { webhook: vec![url], ..NotifyArgs::default() });
+    let (mut ids, mut most) = (HashSet::new(), 0);
+    while ids.len() < 300 {
+        let (id, epochs) = timeout(10 * PATIENCE, arrivals.recv()).await.expect("a page comes").unwrap();
+        assert!(ids.insert(id), "a page came twice");
+        assert!(epochs.iter().all(|it| *it == epochs[0]), "open requests have the epochs {epochs:?}");
+        most = most.max(epochs.len());
+        if ids.len() == 1 {
+            (0..150).for_each(|key| store.commit("keyed", Some(key), false));
+        }
+    }
+    assert!((3..=6).contains(&most), "{most} were open at once");
+}

@@ -1,6 +1,6 @@
 //! One rule's pages for one receiver.
 //!
-//! They leave in order. One that fails is **set aside**, with the later pages of its alert, and is tried again while
+//! They leave in order, and several groups' can be on their way at once. One that fails is **set aside**, with the later pages of its alert, and is tried again while
 //! those of other alerts go on. Beside a backlog there are [`Line`]s, which take turns with it: new incidents, the ends of
 //! those that the receiver holds open, and the pages that an earlier leader may have sent past it.
 
@@ -11,6 +11,7 @@ use itertools::interleave;
 use serde::{Deserialize, Serialize};
 
 use super::line::Line;
+use super::requests::{Requests, Room};
 use super::retry::{Attempt, Retry, Try};
 use super::window::{REMEMBERED, Way, Window};
 use super::{Origin, Outcome, Page};
@@ -59,8 +60,7 @@ pub(super) struct Lane {
     /// The last page that was tried again out of order.
     retried: u64,
     retry: Retry,
-    /// The requests that have not ended.
-    open: Vec<(Page, Attempt)>,
+    open: Requests,
     /// Whether the oldest page has failed, and this lane has not been asked for another since.
     has_oldest_just_failed: bool,
     /// Its progress before it gave pages up, until a page leaves that was held for that. The store has those pages until then, and they
@@ -130,9 +130,16 @@ impl Lane {
 
     /// The pages that are set aside, but for those whose first request is still open.
     pub fn failed(&self) -> usize {
-        let first_tries = self.open.iter().filter(|(_, attempt)| !attempt.is_again);
-        let first_open = first_tries.map(|(page, _)| page.number).filter(|it| *it <= self.passed).min();
-        self.set_aside - first_open.map_or(0, |first| self.pages.range(first..=self.passed).count())
+        let first_tries = self.open.first_tries().flat_map(|numbers| self.pages.range(numbers));
+        self.set_aside - first_tries.filter(|(number, _)| **number <= self.passed).count()
+    }
+
+    pub fn awaits_receiver(&self) -> bool {
+        self.retry.awaits_receiver()
+    }
+
+    pub fn end_pause(&mut self, now_ms: u64) {
+        self.retry.end_pause(now_ms);
     }
 
     pub fn has_oldest_just_failed(&self) -> bool {
@@ -199,6 +206,11 @@ impl Lane {
         self.untried().skip_while(|page| !is_first(&self.alerts, page))
     }
 
+    /// Those of them that come before any which must wait for an earlier page of its alert.
+    pub fn front(&self) -> impl Iterator<Item = &Page> {
+        self.in_order().take_while(|page| is_first(&self.alerts, page))
+    }
+
     pub fn numbers_in(&self, numbers: Range<u64>) -> impl Iterator<Item = u64> {
         self.pages.range(numbers).map(|(number, _)| *number)
     }
@@ -223,6 +235,7 @@ impl Lane {
         &mut self,
         now_ms: u64,
         most: usize,
+        room: Room,
         deliveries: u64,
         is_ready: impl Fn(&Page, Way) -> bool,
         lets: impl Fn(u64, Way) -> bool,
@@ -231,19 +244,23 @@ impl Lane {
         let may_leave =
             |it: &Page| (it.number <= passed || lets(it.number, Way::InOrder)) && is_ready(it, Way::InOrder);
         let may_pass = |it: &Page| lets(it.number, Way::Past) && is_ready(it, Way::Past);
-        let (turn, first) = (self.turn..=LINES).chain(0..self.turn).find_map(|turn| match turn {
-            LINES if self.is_loading => None,
-            LINES => Some((turn, self.next_in_order(now_ms, may_leave)?)),
-            line => Some((turn, self.next_in_line(line, now_ms, may_pass)?)),
-        })?;
+        let (turn, (first, attempt)) =
+            (self.turn..=LINES).chain(0..self.turn).find_map(|turn| match turn {
+                LINES if self.is_loading => None,
+                LINES => Some((turn, self.next_in_order(now_ms, room, may_leave)?)),
+                _ if room == Room::OtherRule && !self.open.is_empty() => None,
+                line => Some((turn, self.next_in_line(line, now_ms, may_pass)?)),
+            })?;
         self.turn = turn + 1;
         let mut pages = vec![first];
         // A page that has been tried goes alone from then on, so that one bad page spoils no second batch.
-        if matches!(self.open[..], [(_, Attempt { is_again: false, .. })]) && pages[0].number == self.passed {
+        if !attempt.is_again && pages[0].number == self.passed {
             let later = self.untried().take(most - 1);
-            pages.extend(later.take_while(|it| is_first(&self.alerts, it) && may_leave(it)).cloned());
+            let may_join = |it: &&Page| is_first(&self.alerts, it) && !self.open.hold(it) && may_leave(it);
+            pages.extend(later.take_while(may_join).cloned());
             (self.set_aside, self.passed) = (self.set_aside + pages.len() - 1, pages[pages.len() - 1].number);
         }
+        self.open.begin(now_ms, &pages, attempt);
         self.before_shedding.take_if(|_| is_ready(&pages[0], Way::InOrder));
         self.ahead = self.ahead.split_off(&(self.passed + 1));
         for (_, page) in self.pages.range(passed + 1..self.passed + 1) {
@@ -258,36 +275,56 @@ impl Lane {
         Some(pages)
     }
 
-    fn next_in_line(&mut self, line: usize, now_ms: u64, may_pass: impl Fn(&Page) -> bool) -> Option<Page> {
-        let firsts = self.firsts_of(&self.lines[line], now_ms);
-        let page = firsts.take_while(|_| self.open.is_empty()).find(|page| may_pass(page))?.clone();
-        self.open.push((page.clone(), Attempt::default()));
-        Some(page)
+    fn next_in_line(
+        &self,
+        line: usize,
+        now_ms: u64,
+        may_pass: impl Fn(&Page) -> bool,
+    ) -> Option<(Page, Attempt)> {
+        let page =
+            self.firsts_of(&self.lines[line], now_ms).find(|it| !self.open.hold(it) && may_pass(it))?;
+        Some((page.clone(), Attempt::default()))
     }
 
-    fn next_in_order(&mut self, now_ms: u64, may_leave: impl Fn(&Page) -> bool) -> Option<Page> {
-        if self.set_aside == 0 {
+    /// Which page to try in order, if any may leave beside this rule's open requests.
+    fn next_try(&mut self, now_ms: u64, room: Room) -> Option<Try> {
+        let has_failed = self.failed() > 0;
+        if !has_failed {
             self.retry = Retry::default();
         }
-        // Pages leave in order, unless the receiver has shown that the trouble is only with those that are still open.
-        let may_overtake = self.retry.takes_others && !self.retry.is_down;
-        if !self.open.iter().all(|(_, attempt)| attempt.is_again && may_overtake) {
+        if self.open.is_empty() {
+            return self.retry.next(now_ms);
+        }
+        // After a failure the others wait, unless the receiver has shown that it takes them, or may hang on that page alone.
+        let takes_others = self.retry.takes_others && !self.retry.is_down;
+        if room == Room::OtherRule {
+            return (takes_others && self.open.first_tries().next().is_none()).then_some(Try::Fresh);
+        }
+        let may_probe = self.open.are_all_slow(now_ms) && self.set_aside < PROBES_MAX;
+        if has_failed && !takes_others && !may_probe {
             return None;
         }
+        let retry = (has_failed && !self.open.has_retry()).then(|| self.retry.next(now_ms));
+        Some(retry.flatten().unwrap_or(Try::Fresh))
+    }
+
+    fn next_in_order(
+        &mut self,
+        now_ms: u64,
+        room: Room,
+        may_leave: impl Fn(&Page) -> bool,
+    ) -> Option<(Page, Attempt)> {
         let follows_oldest = std::mem::take(&mut self.has_oldest_just_failed);
-        let mut which = if self.open.is_empty() { self.retry.next(now_ms)? } else { Try::Fresh };
-        // The page of an open request may have been given up as outdated, and could still undo the next of its alert.
-        let is_open =
-            |page: &Page| self.open.iter().any(|(open, _)| open.alert.subject() == page.alert.subject());
-        let may_leave = |page: &Page| may_leave(page) && !is_open(page);
-        let first_in = |after: u64, through: u64| {
-            self.pages
-                .range(after + 1..)
-                .map(|(_, page)| page)
-                .take_while(|it| it.number <= through)
-                .find(|page| is_first(&self.alerts, page))
+        let mut which = self.next_try(now_ms, room)?;
+        let is_free = |page: &&Page| is_first(&self.alerts, page) && !self.open.hold(page);
+        let set_aside = |after: u64| {
+            let later = self.pages.range(after + 1..).map(|(_, page)| page);
+            later.take_while(|it| it.number <= self.passed).find(is_free).filter(|page| may_leave(page))
         };
-        let set_aside = |after| first_in(after, self.passed).filter(|page| may_leave(page));
+        // A page that is passed over is set aside, which a request that is about to be answered does not call for.
+        let may_pass_over = |page: &&Page| !self.open.hold(page) || self.open.are_all_slow(now_ms);
+        let untried = self.pages.range(self.passed + 1..).map(|(_, page)| page);
+        let fresh = || untried.take_while(may_pass_over).find(is_free).filter(|page| may_leave(page));
         let oldest = self.pages.keys().next().copied()?;
         let again = match which {
             Try::Oldest | Try::Check => set_aside(0),
@@ -295,8 +332,8 @@ impl Lane {
             Try::Probe if self.set_aside >= PROBES_MAX => return None,
             Try::Fresh | Try::Probe => None,
         };
-        let mut page = again.or_else(|| first_in(self.passed, u64::MAX).filter(|page| may_leave(page)))?;
-        if page.number != oldest {
+        let mut page = again.or_else(fresh)?;
+        if page.number != oldest && self.open.is_empty() {
             which = self.retry.before_overtaking(which, follows_oldest);
         }
         if which == Try::Check {
@@ -304,21 +341,19 @@ impl Lane {
         }
         let page = page.clone();
         let attempt = Attempt { is_again: page.number <= self.passed, is_check: which == Try::Check };
-        self.open.push((page.clone(), attempt));
         if page.number > self.passed {
             self.set_aside += self.pages.range(self.passed + 1..=page.number).count();
             self.passed = page.number;
         } else if which == Try::Another {
             self.retried = page.number;
         }
-        Some(page)
+        Some((page, attempt))
     }
 
     /// `deliveries` counts the pages of any rule that the receiver has taken.
     pub fn settle(&mut self, now_ms: u64, pages: &[Page], outcome: Outcome, deliveries: u64) {
         let first = &pages[0];
-        let open = self.open.iter().position(|(open, _)| open.number == first.number);
-        let attempt = open.map(|nth| self.open.remove(nth).1).unwrap_or_default();
+        let attempt = self.open.end(pages);
         let is_oldest = self.pages.keys().next().is_none_or(|oldest| first.number <= *oldest);
         pages.iter().for_each(|page| self.settle_page(page, outcome));
         if first.number > self.passed {

@@ -5,10 +5,12 @@
 
 mod lane;
 mod line;
+mod requests;
 mod retry;
 mod saved;
 mod window;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::sync::Arc;
@@ -17,11 +19,15 @@ use safezone_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use self::lane::{Lane, LaneProgress};
+pub(crate) use self::requests::{Room, SLOW_MS};
 pub(super) use self::saved::SavedOutbox;
 pub(super) use self::window::Way;
 use self::window::{REMEMBERED, Window};
 use super::Bounds;
 use crate::{Alert, Labels};
+
+/// Requests that leave side by side take an epoch that does for so many of each rule's next pages.
+const PAGES_PER_EPOCH: usize = 64;
 
 /// The news that an alert has fired or resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +111,8 @@ pub(super) struct Outbox {
     /// arrive, and only a later epoch shows that it is older than its alert's next page. So the open ones must end first.
     given_up: BTreeSet<u64>,
     needs_later_epoch: bool,
+    /// Whether a page with a later epoch waits for the open requests to end. No more join them, unless they are slow.
+    has_later_page: bool,
     /// Counted from when the first page that this leader doubted may have left.
     deliveries: u64,
     /// The stored window, and the one that is on its way to the store. A page must be in both to leave.
@@ -172,12 +180,19 @@ impl Outbox {
         &mut self,
         now_ms: u64,
         most: usize,
+        room: Room,
         is_saved: impl Fn(&Page, Way) -> bool,
     ) -> Option<Vec<Page>> {
-        let room =
+        let places =
             REMEMBERED.saturating_sub(self.unrecorded.values().map(HashMap::len).sum::<usize>() + self.open);
-        if room == 0 || self.needs_later_epoch {
+        let joins_others = room == Room::SideBySide && self.open > 0;
+        if places == 0 || self.needs_later_epoch || (joins_others && self.has_later_page) {
             return None;
+        }
+        if room == Room::SideBySide && !joins_others {
+            let fronts = self.lanes.values().flat_map(|lane| lane.front().take(PAGES_PER_EPOCH));
+            let latest = fronts.filter(|page| is_saved(page, Way::InOrder)).map(|page| page.epoch).max();
+            self.raise_to(latest.unwrap_or_default());
         }
         let (turn, unrecorded) = (self.turn.as_str(), &self.unrecorded);
         // A page waits until its alert's last one is recorded, so that a repeat never undoes a later page.
@@ -186,7 +201,7 @@ impl Outbox {
                 && !unrecorded.get(page.alert.rule()).is_some_and(|it| it.contains_key(page.alert.subject()))
         };
         let lets = |number, way| self.next_window.iter().chain([&self.window]).all(|it| it.lets(number, way));
-        let (most, deliveries) = (most.min(room.div_ceil(2)), self.deliveries);
+        let (most, deliveries) = (most.min(places.div_ceil(2)), self.deliveries);
         // A rule keeps its turn before any backlog while the note that lets its page leave is being stored.
         let awaits_note = |next: &Window| {
             let mut heads =
@@ -198,9 +213,16 @@ impl Outbox {
             })
         };
         let holds_backlogs = self.next_window.as_ref().is_some_and(awaits_note);
+        let (epoch, has_later_page) = (self.epoch, Cell::from_mut(&mut self.has_later_page));
+        has_later_page.set(false);
+        let may_leave = |page: &Page, way| {
+            let (is_ready, is_later) = (is_ready(page, way), joins_others && page.epoch > epoch);
+            has_later_page.update(|has| has || (is_ready && is_later));
+            is_ready && !is_later
+        };
         let mut pick = |(_, lane): (&String, &mut Lane)| {
             (!holds_backlogs || !lane.has_backlog())
-                .then(|| lane.next(now_ms, most, deliveries, is_ready, lets))?
+                .then(|| lane.next(now_ms, most, room, deliveries, may_leave, lets))?
         };
         let kept = std::mem::take(&mut self.keeps_turn).then_some((Included(turn), Included(turn)));
         let (pages, is_kept) = kept
@@ -235,6 +257,9 @@ impl Outbox {
                 .entry(alert.rule().to_owned())
                 .or_default()
                 .insert(alert.subject().clone(), self.deliveries);
+        }
+        if outcome == Outcome::Taken && self.lanes.get(page.alert.rule()).is_some_and(Lane::awaits_receiver) {
+            self.lanes.values_mut().for_each(|lane| lane.end_pause(now_ms));
         }
         if let Some(lane) = self.lanes.get_mut(page.alert.rule()) {
             lane.settle(now_ms, pages, outcome, self.deliveries);

@@ -97,6 +97,18 @@ impl Retry {
         self.is_down = false;
     }
 
+    /// Whether a page has failed, and the receiver has taken none of this rule's since.
+    pub fn awaits_receiver(&self) -> bool {
+        self.due_ms.is_some() && (self.is_down || !self.takes_others)
+    }
+
+    /// The receiver was down for another rule too, and has come back.
+    pub fn end_pause(&mut self, now_ms: u64) {
+        if self.awaits_receiver() {
+            (self.due_ms, self.failures) = (Some(now_ms), 0);
+        }
+    }
+
     /// `set_aside` is how many pages are set aside now, and `deliveries` how many of any rule have been taken.
     pub fn failed(
         &mut self,
@@ -114,7 +126,8 @@ impl Retry {
             (self.is_down, self.deliveries) = (true, deliveries);
             self.patient_until_ms = Some(now_ms + PATIENCE_MS);
         } else if !attempt.is_again {
-            self.is_down = !is_refusal;
+            // A request that left beside the first failure does not end the oldest page's time alone.
+            self.is_down = !is_refusal || (self.is_down && self.patient_until_ms.is_some());
         } else if self.hangs && deliveries > self.deliveries {
             self.pause_ms = (2 * self.pause_ms).clamp(HANGING_PAUSES_MS[0], HANGING_PAUSES_MS[1]);
             (self.due_ms, self.deliveries) = (Some(now_ms + self.pause_ms), deliveries);

@@ -424,15 +424,3 @@ fn every_incident_is_paged_however_long_its_webhook_was_away() {
     world.assert_right();
     assert_eq!(world.heard.len(), 400, "incidents were never paged");
 }
-
-/// See journal/bugs/incident-that-opens-with-a-storm-waits-in-it.md.
-#[test]
-#[should_panic(expected = "they leave one at a time")]
-fn the_groups_of_a_storm_are_paged_side_by_side() {
-    let mut world = World::new(Bounds::default());
-    world.commit_together("keyed", 0..200);
-    world.catch_up();
-    world.land(world.checkpoint());
-    world.begin_to_deliver();
-    assert!(world.deliver(|_| Answer::Takes), "they leave one at a time");
-}

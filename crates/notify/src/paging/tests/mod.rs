@@ -7,6 +7,7 @@ mod incidents;
 mod pace;
 mod random;
 mod repeats;
+mod side_by_side;
 mod turns;
 mod upgrade;
 mod wording;

@@ -35,7 +35,20 @@ fn run(seed: u64, slice: usize, stops: bool) {
 
 /// With an `alertmanager`, a takeover's second part comes later, and requests to the webhook overlap. If it `is_stormy`, many keys
 /// change at one moment, incidents replace each other, and the webhook may take batches.
-fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alertmanager>, is_stormy: bool) {
+fn run_with(seed: u64, slice: usize, stops: bool, alertmanager: Option<Alertmanager>, is_stormy: bool) {
+    run_in(&[Room::OtherRule], seed, slice, stops, alertmanager, is_stormy);
+}
+
+/// At each step, one of these `rooms` says which pages may leave beside open requests.
+fn run_in(
+    rooms: &[Room],
+    seed: u64,
+    slice: usize,
+    stops: bool,
+    mut alertmanager: Option<Alertmanager>,
+    is_stormy: bool,
+) {
+    let mut room_dice = Dice(seed, 1 << 32);
     let (mut dice, mut more_dice) = (Dice(seed, 0), Dice(!seed, 0));
     // A store that has gone backward and a history with a gap, together, leave no trace of what was paged.
     let (is_tight, loss) = (dice.below(2) == 0, dice.below(3));
@@ -60,6 +73,7 @@ fn run_with(seed: u64, slice: usize, stops: bool, mut alertmanager: Option<Alert
     more_dice.below(3);
     let (mut is_up, has_stale_requests) = (true, more_dice.below(4) == 0);
     for _ in 0..STEPS {
+        world.room = rooms[room_dice.below(rooms.len())];
         if let Some(alertmanager) = &mut alertmanager {
             alertmanager.follow(&mut world, has_stale_requests);
             match more_dice.below(100) {
@@ -212,4 +226,18 @@ fn the_same_holds_for_batches_replacements_and_incidents_that_go_past_a_storm() 
         .is_err()
     };
     assert_eq!(Vec::from_iter((0..seeds).chain([137, 235]).filter(fails)), [0; 0], "these seeds fail");
+}
+
+#[test]
+fn the_same_holds_for_groups_that_are_paged_side_by_side() {
+    let seeds = std::env::var("PAGER_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    let rooms = [Room::SideBySide, Room::SideBySide, Room::OtherGroup, Room::OtherRule];
+    let fails = |seed: &u64| {
+        let slice = [usize::MAX, 2, 8, 32][usize::try_from(seed / 2 % 4).unwrap()];
+        std::panic::catch_unwind(|| {
+            run_in(&rooms, *seed, slice, seed % 2 == 1, Some(Alertmanager::default()), true)
+        })
+        .is_err()
+    };
+    assert_eq!(Vec::from_iter((0..seeds).filter(fails)), [0; 0], "these seeds fail");
 }

@@ -53,6 +53,8 @@ pub struct World {
     pub incidents: BTreeSet<(AlertId, u64)>,
     /// The most pages in a request.
     pub batch: usize,
+    /// Which pages may leave beside open requests.
+    pub room: Room,
     /// Whether a note that records no delivery, and only lets further pages leave, is stored as soon as it is due.
     pub plans_at_once: bool,
     /// How many pages had been heard at the stored progress.
@@ -86,6 +88,7 @@ impl World {
             bounds,
             takeover: Takeover { alertmanagers: 1, fleet: Some("ours".into()), ..Takeover::default() },
             batch: 1,
+            room: Room::OtherRule,
             plans_at_once: true,
             recorded: 0,
             stored: Stored::new(rules, Arc::default()),
@@ -382,13 +385,15 @@ impl World {
 
     /// Sends the next page, if one may leave.
     pub fn deliver(&mut self, answer: impl Fn(&Alert) -> Answer) -> bool {
-        let Some(pages) = self.paging.next_pages(RECEIVER, self.now_ms, self.batch) else { return false };
+        let Some(pages) = self.paging.next_pages(RECEIVER, self.now_ms, self.batch, self.room) else {
+            return false;
+        };
         self.end_request(pages, answer)
     }
 
     /// The same, but the request stays open.
     pub fn begin_to_deliver(&mut self) {
-        self.open.extend(self.paging.next_pages(RECEIVER, self.now_ms, self.batch));
+        self.open.extend(self.paging.next_pages(RECEIVER, self.now_ms, self.batch, self.room));
     }
 
     /// The receiver gets to one of the open requests, if there are any.
