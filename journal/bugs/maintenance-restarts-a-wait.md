@@ -6,8 +6,10 @@
 
 **Cause.** The wait went by the value without that site, which was back.
 
-**Fix.** A wait that has begun goes on while the value is across with the site's last sums, as it does beside a missing site. The page now comes after 47 s.
+**Fix.** A wait that has begun goes on while the value is across with the part of the site's last sums that is still in the window. The page now comes after 46 s.
 
-**Test.** `a_wait_goes_on_while_its_failing_site_restarts_on_maintenance`.
+**What failed.** Counting those sums in full, as for a missing site, joined a failure of 12 s and a blip 33 s later into a FIRING. A tester of the fixes found that, with the script `maintenance-joins-two-blips-into-a-page`.
+
+**Test.** `a_wait_goes_on_while_its_failing_site_restarts_on_maintenance` and `a_wait_ends_once_an_excused_sites_records_have_left_the_window`.
 
 **Cost.** The alert is cut at every judged tick meanwhile.

@@ -169,12 +169,16 @@ impl StandIn {
 
     /// For each sum, the most of it that may count: all at first, and then what a dead site would still have in the window.
     pub fn weights_at(&self, rule: &Rule, tick: Tick) -> impl Iterator<Item = f64> {
-        rule.windows.iter().map(move |window| {
-            let ticks = window.ticks_at(tick.0);
-            let left = self.since.0.clamp(ticks.start, ticks.end) - ticks.start;
-            if self.is_fresh_at(tick) { 1.0 } else { left as f64 / (ticks.end - ticks.start).max(1) as f64 }
-        })
+        let left =
+            move |window| if self.is_fresh_at(tick) { 1.0 } else { part_before(window, tick, self.since) };
+        rule.windows.iter().copied().map(left)
     }
+}
+
+/// The part of a window at `tick` that lies before `end`.
+pub(super) fn part_before(window: safezone_rules::Window, tick: Tick, end: Tick) -> f64 {
+    let ticks = window.ticks_at(tick.0);
+    (end.0.clamp(ticks.start, ticks.end) - ticks.start) as f64 / (ticks.end - ticks.start).max(1) as f64
 }
 
 /// The stand-ins of one monitor's sites.

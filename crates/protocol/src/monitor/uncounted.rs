@@ -3,7 +3,7 @@
 use super::alert::{Level, Sides, Uncounted};
 use super::presumed::{Absences, Lack, parts_kept};
 use super::reading::Reading;
-use super::stand_ins::{StandIn, add_scaled};
+use super::stand_ins::{StandIn, add_scaled, part_before};
 use crate::store::AlertState;
 use crate::timing::ABSENCE_TICKS;
 use crate::{Caveat, GapKind, Gaps, SiteId};
@@ -34,10 +34,25 @@ impl Reading<'_> {
     pub fn sides_beside(&self, with_excused: Option<&Absences<'_>>) -> Sides {
         let sides = self.sides();
         let may_go_on = self.state.opening.is_some() && sides.seen != Some(Level::Across);
-        match with_excused.filter(|_| may_go_on && sides.opens != Some(true)) {
-            Some(absences) => Sides { opens: Reading { absences, ..*self }.opens(), ..sides },
-            None => sides,
+        let sums = with_excused.filter(|_| may_go_on).and_then(|all| self.with_records_left_behind(all));
+        let goes_on = sums.is_some_and(|sums| self.level(&sums) == Some(Level::Across));
+        Sides { opens: if goes_on { Some(true) } else { sides.opens }, ..sides }
+    }
+
+    /// The presumed sums with what the excused sites still have in the window, if that is anything. A status may come of
+    /// these, so they get no record that they have not taken.
+    fn with_records_left_behind(&self, all: &Absences<'_>) -> Option<Vec<i128>> {
+        let (rule, holders) = (self.rule(), &self.state.holders);
+        let rest = self.elsewhere(holders)?;
+        let mut sums = rest.clone();
+        let excused = all.sites.iter().filter(|it| self.absences.get(it.site).is_none());
+        for absent in excused.filter(|it| !holders.contains(&it.site)) {
+            let had = absent.stand_in.and_then(|it| it.word.sums.get(self.key));
+            let Some((had, departure)) = had.zip(absent.departure) else { continue };
+            let left = rule.windows.iter().map(|window| part_before(*window, all.tick, departure.heard));
+            add_scaled(rule, &mut sums, had, left);
         }
+        (sums != rest).then_some(sums)
     }
 
     fn is_explained(&self, filled: Option<&[i128]>, has_excused: bool) -> bool {

@@ -216,7 +216,7 @@ fn a_page_that_refused_records_have_put_off_has_no_second_wait() {
 #[test]
 fn a_wait_goes_on_while_its_failing_site_restarts_on_maintenance() {
     for config in totals("above = 270\nfor = '45s'") {
-        let mut stage = staged(&config, [1; 3]);
+        let mut stage = staged(&config.replace("window = '10s'", "window = '2m'"), [1; 3]);
         excuse(&mut stage);
         set_totals(&mut stage, [900, 1, 1]);
         stage.run_to(52.0);
@@ -228,6 +228,21 @@ fn a_wait_goes_on_while_its_failing_site_restarts_on_maintenance() {
         assert_eq!(told(&stage), [""; 0], "{config}");
         stage.run_to(96.0);
         assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_wait_ends_once_an_excused_sites_records_have_left_the_window() {
+    for config in totals("above = 270\nfor = '45s'") {
+        let mut stage = staged(&config, [1; 3]);
+        excuse(&mut stage);
+        set_totals(&mut stage, [900, 1, 1]);
+        stage.run_to(52.0);
+        stage.stop(0);
+        stage.run_to(90.0);
+        set_totals(&mut stage, [0, 900, 1]);
+        stage.run_to(110.0);
+        assert_eq!(told(&stage), [""; 0], "{config}");
     }
 }
 
