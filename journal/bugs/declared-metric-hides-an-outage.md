@@ -6,10 +6,10 @@
 
 **Cause.** A declared metric counted as read.
 
-**Fix.** One with no series is absent while the exporter tells of more failures than when it was last read.
+**Fix.** One that has lost its series is absent while the exporter tells of more failures than when it was last read. First series that come with over 1,000 as a failure ends are its past.
 
 **Test.** `a_failed_exporter_hides_a_metric_although_it_still_declares_it`.
 
-**Cost.** A `scrape` of only such a metric is down until it has a series, if another collector of that exporter has failed from the start.
+**Cost.** A true first burst of that size, at that moment, is only a gap.
 
-**What is left.** An outage that hides only some of a metric's series is not noticed.
+**What is left.** An outage that hides only some of a metric's series is not noticed, nor is one in which `scrape` starts, until it ends.

@@ -24,6 +24,12 @@ struct Metric {
     is_idle: bool,
     /// How many failures the last page that had it told of.
     failures: usize,
+    /// Whether it has only ever been declared, with no series.
+    is_blank: bool,
+}
+
+fn count_of(readings: &Readings) -> f64 {
+    readings.values().map(|reading| reading.count).sum()
 }
 
 impl Metric {
@@ -36,6 +42,7 @@ impl Metric {
         mut send: impl FnMut(Option<Instant>, Record),
     ) -> u64 {
         let mut gained = 0_u64;
+        self.is_blank &= readings.is_empty();
         self.counters.update(now, readings, false, names_all, |record| {
             gained = gained.saturating_add(record.weight);
             send(Some(self.read), record);
@@ -69,10 +76,7 @@ impl Metrics {
         mut send: impl FnMut(Option<Instant>, Record),
     ) -> bool {
         let (Page { metrics: mut page, failures }, last_read) = (page, self.last_read());
-        // An exporter that has failed may still declare what it cannot read.
-        page.retain(|name, it| {
-            !it.is_empty() || failures <= self.known.get(name).map_or(0, |it| it.failures)
-        });
+        self.ignore_bare_declarations(&mut page, failures);
         let names_all =
             self.naming_interval.is_some_and(|it| self.named.is_none_or(|named| now >= named + it));
         self.named = if names_all { Some(now) } else { self.named };
@@ -96,7 +100,7 @@ impl Metrics {
         let was_hidden = earlier_failures.is_none_or(|earlier| failures < earlier);
         let mut is_unsure = false;
         for (name, readings) in page {
-            let count: f64 = readings.values().map(|reading| reading.count).sum();
+            let (count, is_blank) = (count_of(&readings), readings.is_empty());
             let is_new = !was_hidden && count <= LONG_PAST * gained.max(1) as f64;
             if earlier_failures.is_some() && !is_new {
                 tracing::warn!(
@@ -115,10 +119,20 @@ impl Metrics {
                 longest_pause: None,
                 is_idle: false,
                 failures,
+                is_blank,
             };
             self.known.insert(name, metric);
         }
         is_unsure
+    }
+
+    /// An exporter that has failed may still declare what it cannot read. That shows in a metric which loses its series as a
+    /// failure begins, or has its first ones, with a long past, as one ends.
+    fn ignore_bare_declarations(&mut self, page: &mut BTreeMap<String, Readings>, failures: usize) {
+        let is_hidden = |it: &Metric| !it.is_blank && failures > it.failures;
+        page.retain(|name, it| !it.is_empty() || !self.known.get(name).is_some_and(is_hidden));
+        let has_a_past = |name: &String| page.get(name).is_some_and(|it| count_of(it) > LONG_PAST);
+        self.known.retain(|name, it| !(it.is_blank && failures < it.failures && has_a_past(name)));
     }
 
     /// When a page last had any of them.

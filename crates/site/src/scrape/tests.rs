@@ -317,3 +317,11 @@ fn one_address_may_be_another_exporter_on_another_host() {
 fn an_exporter_on_loopback_keeps_the_instance_that_the_last_release_gave_it() {
     assert_eq!(target::instance("127.0.0.1", 9113, "edge-0"), "127.0.0.1:9113", "the key is renamed");
 }
+
+#[test]
+fn another_collectors_failure_hides_no_metric_that_has_yet_to_count() {
+    let blank = "other_up 0\n# TYPE e counter";
+    assert!(play("e", &[blank, blank]).iter().all(|(is_seen, _)| *is_seen));
+    assert_eq!(weights("e", &[blank, "other_up 0\ne 1500"]), [1_500]);
+    assert_eq!(weights("e", &[blank, "other_up 1\ne 50"]), [50]);
+}
