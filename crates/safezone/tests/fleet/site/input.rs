@@ -65,7 +65,7 @@ async fn an_old_record_counts_for_a_long_window_and_not_for_a_short_one_also_aft
     let config = rule("r", "10m") + &rule("short", "2m");
     let mut cluster = fleet(&config, &[]).await;
     let line = |age_s: u64| format!("{}\n", json!({"time": clock::unix_ms() - 1000 * age_s}));
-    let body = line(0) + &line(180).repeat(5) + &line(900);
+    let body = line(0) + &line(420).repeat(5) + &line(900);
     let taken = answer(post(&cluster, "/v1/records").body(body)).await;
     assert_eq!((taken.accepted, taken.late), (6, 1));
     let backlog = post(&cluster, "/v1/records?source=a&every_ms=20000&state=up&age_ms=60000");
