@@ -113,31 +113,53 @@ Three more testers tried to break these. What was then changed for their finds w
 | Protocol, up to 3b133147 | 9, of which the fixes had caused 7 | Kept and withheld pages through takeovers, restarts, edits and a wipe, at 4 sites under 21 rules, mostly once each. 12 rollbacks of unheard sites were noticed, and 12 controls were SAFE | Switches, `store confirm`, edits before sites dial, retiring a rule's last site, full disks, late records, mixed coordinators, and a recorded run of random faults |
 | Site, up to 52c5fd7d | 3, all caused by the fixes. One is also among the protocol's | In 8 runs on wrong clocks, each of 1,000 records counted once. Plain sums in two upgrades, two rollbacks, 40,000 keys in 1 MiB, and restores with tables. No run had over 4 sites, or etcd | Slewing, reboots, a shipper that numbers anew, and times in OTLP and Arrow |
 
+## Leads that were followed
+
+Three more testers followed the leads at f9bd6531. These reproduced. Each bug's file says whether it is fixed.
+
+| Where | Lead |
+|---|---|
+| Absent sites | A keyed sum of signed records resolves without a dead site's part. A low total pages late beside a site that keeps crashing on maintenance |
+| Operations | [An appended revocation list](bugs/appended-revocation-list-is-ignored.md), [a renamed column in a restore](bugs/restore-stops-at-a-renamed-column.md), and [a lost store with no rules](bugs/lost-store-with-no-rules-opens-no-ticket.md) |
+| Edits and pages | New `decimals` on a `by` field page again. [A page says "0 records"](bugs/page-counts-the-past-window.md) |
+| Sources | [A restart with `--retire-on-stop`](bugs/restart-with-retire-on-stop-pages.md), [a wiped site](bugs/wiped-site-forgets-a-dead-source.md), [a site that wakes from a pause](bugs/paused-site-pages-as-it-returns.md), [two `tail`s of one name](bugs/cloned-servers-are-one-source.md), and [two `scrape`s of one address](bugs/scrape-replaces-another-hosts.md) |
+| Input | [A killed container's piece](bugs/killed-containers-piece-spoils-a-line.md), [a field that vanishes with its test](bugs/field-vanishes-with-its-test.md), [a metric that appears as another recovers](bugs/scrape-drops-a-count-as-another-collector-recovers.md), and [records of weight 0](bugs/weight-zero-hides-blind-sites.md) |
+
+These were written off:
+
+| Lead | Why |
+|---|---|
+| Pages are doubled after `store copy` | In one run, a webhook got one repeat with the same incident, and Alertmanager notified nobody |
+| Slow rules never resolve on maintenance | They resolved, once only after about 27 s. Two runs ended too soon to tell |
+| A wait restarts in an upgrade | The true value had dipped. With a longer window it went on, in 4 runs of 4 |
+| An edit of `lease` restarts `keep_firing_for`, or upsets `forget_after` | Neither happened in one run |
+| An unclosed string takes good lines along | 84 bodies lost none, but for two broken arrays, which get the documented 400 |
+| `scrape` is a few percent short | Only when it is itself killed or stopped, as documented |
+| The dashboard's trend ignores `partial_ticks` | By reading, it uses them |
+| A table's key in NFD does not match NFC | That is so, with no warning, but nothing promises otherwise |
+
 ## Leads that are left
 
-None is traced, and none has a test. Most were seen at ff81bee6 or 93567dac, and not tried again after the fixes. [Earlier testers](testers.md) left others.
+None is traced, and none has a test. Many were seen once, at ff81bee6 or 93567dac, and not tried again. [Earlier testers](testers.md) left others.
 
 | Where | Seen on real processes |
 |---|---|
-| Absent sites | About 25 pages or resolutions were on the wrong side while a site was down. Those that were read lay near the limit, or had signed sums. A keyed sum of signed records once resolved at -965 and was truly 698, with two of its six sites down. As a site returns, a keyed rule can say `filling`, and drop its partial finding for 0.7 s |
-| Maintenance | Under heavy load, pages repeated in one run of three, in each of two trials of restarts. Beside a site that kept crashing on maintenance, a low total once paged after 124 s, against 29 s. Slow rules showed no resolution in six runs, probably because they had not fired |
-| Upgrades | Two runs had 12 false pages, 2 false resolutions and 2 second incidents, all during faults of sites. Which release led was not checked. The worst was a keyed sum that paged at 501 and was truly 27, with a site cut off as the leader died |
+| Absent sites | Four pages near the limit fit the documented last sums only by estimate. As a site returns, a keyed rule can say `filling`, and drop its partial finding for 0.7 s. Under a long `for`, the customer of a site that died 22 s after an edit did not page in 3 runs of 4 |
+| Old disks | When a site returned on one as the leader stopped, 61 partial cuts named its old log with few batches, three had wrong values, and a rule paged for 1.7 s. That was not run again after [the likely fix](bugs/old-disk-answers-for-a-tick-before-its-start.md) |
+| Refused input | A low total paged 6.6 s into malformed input, and comparisons with the past paged in refusals of 2 to 5 s |
+| Maintenance | Under heavy load, pages repeated in one run of three, and under light load in none. A key whose only site was away had no page in 150 s. After a restart, a FIRING rule was SAFE for a whole `for` while its page stayed open. Four polls had empty `excluded_sites` beside two excused sites |
+| Waits | A slow rule that starts with no records twice stayed `too_few_records` for 9 s, and its wait began that late |
+| Upgrades | Two runs had 12 false pages, 2 false resolutions and 2 second incidents, all during faults of sites. The worst was a keyed sum of signed records that paged at 501 and was truly 27. Eleven later upgrades had none, but had no such sums. Some keyed sums once read low afterwards. A new `scrape` at a site of ff81bee6, which is against the order of upgrades, holds pages open |
 | Clocks | Once a site's wrong guess is put right, a repeated `Idempotency-Key` gets another `tick` than at first. That is the one in which its batch now counts |
-| Load | At 10% loss, 8 of 1,003 changes were up to 1.6 s late. At 399 sites on shared cores, 4 were up to 1.4 s late. On shared cores, 210 sites gave four 503s with no fault of a coordinator, and 10 sites of 30,000 keys gave one, and a page after 3.4 s |
-| A lost store | If `--config` has no rules, there is a 503 and no ticket. After `store copy`, pages are doubled. An old page at a webhook was still open 6 s after its incident had paged under a new id |
-| Other operations | A coordinator that was paused through a restore listed the lost edits. Adding two sites from another fleet repeated a page. After 7 damages of a store, the leader did not answer a request. A newer list of revocations after an older one in the same file is ignored |
-| Edits | New `decimals` on a `by` field, or renaming a site at fault, paged again. An edit of the lease restarted `keep_firing_for`, which two later runs did not repeat. The outside review saw these. A table's key in Unicode's NFD does not match records in NFC, and gets no warning |
-| `tail` | A site that wakes from a pause of 6 s takes its live `tail` for down for about a second |
-| Other input | `scrape` was 2% and 5% short in two fault runs. A later run was exact through six kills of its site and six pauses, and short only when `scrape` itself was killed, as documented. An indented record with an unclosed string once took the four good lines after it along |
-| Pages | One of a rule with an `offset` says "0 records" beside a rate of 10. On overloaded cores, a second Alertmanager once did not list `SafezoneStandby` throughout a trial |
-| Values | Two counts from `/exact`, marked `fresh: false`, were a batch short, and exact at the next check. After an upgrade, some keyed sums read low, perhaps from an earlier cut |
+| Load | At 10% loss, 8 of 1,003 changes were up to 1.6 s late. At 399 sites on shared cores, 4 were up to 1.4 s late. On shared cores there were eight 503s with no fault of a coordinator, and a page after 3.4 s |
+| The store | An old page at a webhook was still open 6 s after its incident had paged under a new id. A coordinator that was paused through a restore listed the lost edits. After 7 damages of a store, the leader did not answer a request |
+| The fleet | Adding two sites from another fleet repeated a page, and so did renaming a site at fault |
+| Receivers | On overloaded cores, a second Alertmanager once did not list `SafezoneStandby` throughout a trial |
+| What is shown | Two counts from `/exact`, marked `fresh: false`, were a batch short, which 654 later lookups did not repeat. `explain` lists rows with 0 records, and the dashboard offers a split by `__line__` |
 
 | Where | Only read in the code |
 |---|---|
 | Receivers | Two webhooks of one origin share one `SafezonePagesUndelivered`. A page that Alertmanager's proxy refuses counts as heard. `SafezoneStandby` under a fleet's former name is not lifted. A lost disk under an older ticket only rewords that |
-| The store | A coordinator could shun a peer's new process by a stale view, which two runs did not show. `store restore` adds tables before it removes any, so it may meet their bounds, and it may refuse a renamed column halfway |
-| Edits | An edit of `lease` changes the effective `forget_after`, and not the rule's fingerprint |
-| What is shown | The dashboard's trend ignores `partial_ticks`. Under a leader of ff81bee6, a new standby has none |
-| Input | A killed container's unfinished piece may join the next one's first line. A field that is required by a test may go unmissed if the tested field vanishes too |
-| `tail` | Two with the same host name and path are one source. An empty log under `copytruncate`, with an `olddir` that `tail` is not given, loses the lines of a stop, and reports that |
-| `scrape` | `--retire-on-stop` with a slow restart may page a `below` total. A page that only sometimes ends in a newline counts as cut short. A wiped site forgets a dead `scrape`. Two on different hosts replace each other if their exporters have the same address, other than loopback. A metric that first appears as an unrelated `_up` recovers loses its count. Records of weight 0 may dilute lateness, or lack another rule's required field |
+| The store | A coordinator could shun a peer's new process by a stale view, which two runs did not show. `store restore` adds tables before it removes any, so it may meet their bounds |
+| What is shown | Under a leader of ff81bee6, a new standby has no `partial_ticks` |
+| `tail` | An empty log under `copytruncate`, with an `olddir` that `tail` is not given, loses the lines of a stop, and reports that |

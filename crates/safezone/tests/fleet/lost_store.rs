@@ -362,6 +362,11 @@ async fn a_lost_store_that_begins_with_no_rules_opens_a_ticket_and_says_why() {
         wait_until(state, Duration::from_secs(60), heard).await.unwrap();
     };
     until_ticket("firing").await;
+    // That leader may have had a read lease before a site told it of the loss. The next never has one.
+    cluster[COORDINATOR].kill();
+    received.lock().unwrap().clear();
+    cluster.spawn(COORDINATOR).unwrap();
+    until_ticket("firing").await;
     let check =
         Command::new(BINARY).args(["status", "--check", "--url", cluster.url(COORDINATOR)]).output().unwrap();
     assert!(!check.status.success() && format!("{check:?}").contains("store confirm"), "{check:?}");
