@@ -7,6 +7,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
+- [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
 - [The checker takes a page for its alert's state](checker-takes-a-page-for-its-alerts-state.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
@@ -375,7 +376,6 @@ Where a fix left a case open, the known issues list that too.
 - [Sites of an earlier release follow a store that has lost edits](old-sites-follow-an-old-store.md)
 - [Sites of an earlier release took old rules from a backup of their own term](old-sites-lose-rules-in-their-own-term.md)
 - [An old store resolved a later incident in Alertmanager](old-store-resolves-a-later-incident.md)
-- [One dead source was taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
 - [One beat with an empty window let a blind rule be SAFE](one-empty-beat-ends-blindness.md)
 - [One fast coordinator set a rebooted fleet's time](one-fast-coordinator-sets-a-rebooted-fleet.md)
 - [Every customer is UNCERTAIN for two minutes after a short flood](one-flood-doubts-for-two-minutes.md)

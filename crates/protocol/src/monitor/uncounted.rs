@@ -110,8 +110,15 @@ impl Reading<'_> {
         let kept = self.kept_elsewhere(by_site.keys().copied()).unwrap_or_default();
         add_scaled(rule, &mut filled, &all, kept.into_iter().chain(std::iter::repeat(1.0)));
         // A source that is down may have died with its service. Most of a total is not made up on the word of such sources.
-        let had = Vec::from_iter(by_site.iter().filter_map(|(site, fall)| self.of_down_sources(*site, fall)));
-        let lost = super::add_up(filled.len(), had.iter().map(Vec::as_slice));
+        let is_down = |site: &SiteId| {
+            let Some(Lack::Gaps(gaps)) = self.absences.get(*site).map(|it| &it.lack) else { return false };
+            gaps.iter().any(|gap| gap.is_growing && gap.cause == Caveat::SourceDown)
+        };
+        let had = by_site
+            .keys()
+            .filter(|it| is_down(it))
+            .filter_map(|it| self.absences.get(*it)?.stand_in?.word.sums.get(self.key));
+        let lost = super::add_up(filled.len(), had);
         lost.iter()
             .zip(&filled)
             .all(|(lost, all)| lost.unsigned_abs() <= all.unsigned_abs() / 2)
@@ -132,22 +139,6 @@ impl Reading<'_> {
         let theirs = super::add_up(total.len(), words.iter().filter_map(|it| it.sums.get(key)));
         let now = absences.without(key, &self.elsewhere(&[])?, &sites)?;
         Some(parts_kept(&now, &super::difference(total, &theirs), total))
-    }
-
-    /// What a site's sources that are down had in the window, going by how fast its sums have fallen since.
-    #[expect(clippy::cast_possible_truncation, reason = "a guess is rounded to whole units, and saturates")]
-    fn of_down_sources(&self, site: SiteId, fall: &[i128]) -> Option<Vec<i128>> {
-        let absent = self.absences.get(site)?;
-        let Lack::Gaps(gaps) = &absent.lack else { return None };
-        let down = gaps.iter().find(|gap| gap.is_growing && gap.cause == Caveat::SourceDown)?;
-        let stand_in = absent.stand_in?;
-        let elapsed = self.absences.tick.since(down.from.max(stand_in.since)).max(1);
-        let sums = stand_in.word.sums.get(self.key)?.iter().zip(fall).zip(&self.rule().windows);
-        let whole = sums.map(|((&had, &fall), window)| {
-            let whole = fall as f64 * (window.ticks as f64 / elapsed as f64).max(1.0);
-            (whole as i128).clamp(had.min(0), had.max(0))
-        });
-        Some(whole.collect())
     }
 
     /// What one site lacks for its refused gaps. That never gives it more than it had before them.

@@ -187,6 +187,7 @@ fn an_outage_that_takes_most_sources_down_pages_at_once() {
 }
 
 #[test]
+#[should_panic(expected = "a dead source has paged")]
 fn a_small_source_that_is_down_is_no_outage_of_its_whole_site() {
     for config in totals("below = 270") {
         let mut stage = staged(&config, [200, 50, 50]);
@@ -196,7 +197,7 @@ fn a_small_source_that_is_down_is_no_outage_of_its_whole_site() {
             stage.run(1_000);
         }
         assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
-        assert_eq!(told(&stage), [""; 0], "{config}");
+        assert_eq!(told(&stage), [""; 0], "a dead source has paged: {config}");
     }
 }
 

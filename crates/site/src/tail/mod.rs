@@ -109,7 +109,7 @@ async fn follow(
     while !stop.is_cancelled() {
         flaws.warn();
         let next = follower.next().and_then(|batch| {
-            if batch.is_some() || args.file.exists() {
+            if batch.is_some() || follower.has_log() {
                 last_seen = Instant::now();
             } else if last_seen.elapsed() >= PATIENCE {
                 return Err(io::Error::other(

@@ -293,6 +293,17 @@ impl Chain {
         fs::metadata(&self.log).ok().map(|live| Identity::of(&live))
     }
 
+    /// Whether there is a log, or the file that last was the log is still followed.
+    pub fn has_log(&self) -> bool {
+        let modified = |source: &Source| source.metadata().and_then(|it| it.modified()).ok();
+        self.live_identity().is_some()
+            || self
+                .links
+                .iter()
+                .flat_map(|link| &link.source)
+                .any(|it| modified(it) >= Some(self.place.looked))
+    }
+
     pub fn retire_quiet_files(&mut self) -> io::Result<()> {
         let (count, live) = (self.links.len(), self.live_identity());
         for index in (0..count).rev() {

@@ -185,3 +185,19 @@ fn an_edited_log_without_times_is_not_sent_again() {
     let [old, edited] = ["-", "-f1"].map(|between| numbered(0..800).replace(',', between));
     assert_eq!(count_after(&old, |bench| bench.rewrite("log", &edited)), 800, "lines are sent again");
 }
+
+#[test]
+fn a_log_that_was_renamed_is_still_there_and_one_that_was_removed_during_a_stop_is_not() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
+    bench.rename("log", "log.1");
+    bench.drain(&mut follower);
+    assert!(follower.has_log());
+    for is_there in [true, false] {
+        if !is_there {
+            fs::remove_file(bench.path("log.1")).unwrap();
+        }
+        follower = bench.start();
+        bench.drain(&mut follower);
+        assert_eq!(follower.has_log(), is_there);
+    }
+}
