@@ -352,6 +352,14 @@ async fn a_lost_store_that_begins_with_no_rules_opens_a_ticket_and_says_why() {
     run(&cluster, &["store", "save", &saved]);
     cluster[COORDINATOR].kill();
     fs::remove_dir_all(&cluster[COORDINATOR].entry.data).unwrap();
+    // The first leader has a read lease until a site tells it of the loss. Only the next, which never has one, is to page.
+    let paging = cluster[COORDINATOR].entry.argv.clone();
+    let flag = paging.iter().position(|it| it == "--webhook").unwrap();
+    cluster[COORDINATOR].entry.argv.drain(flag..flag + 2);
+    cluster.spawn(COORDINATOR).unwrap();
+    crate::shown::until(&cluster, "/v1/config", "/store_behind", true).await.unwrap();
+    cluster[COORDINATOR].kill();
+    cluster[COORDINATOR].entry.argv = paging;
     cluster.spawn(COORDINATOR).unwrap();
     let until_ticket = async |state: &str| {
         let is_it = |page: &Value| {
@@ -361,11 +369,6 @@ async fn a_lost_store_that_begins_with_no_rules_opens_a_ticket_and_says_why() {
         let heard = async || received.lock().unwrap().iter().any(|(_, page)| is_it(page)).then_some(());
         wait_until(state, Duration::from_secs(60), heard).await.unwrap();
     };
-    until_ticket("firing").await;
-    // That leader may have had a read lease before a site told it of the loss. The next never has one.
-    cluster[COORDINATOR].kill();
-    received.lock().unwrap().clear();
-    cluster.spawn(COORDINATOR).unwrap();
     until_ticket("firing").await;
     let check =
         Command::new(BINARY).args(["status", "--check", "--url", cluster.url(COORDINATOR)]).output().unwrap();
