@@ -32,4 +32,3 @@ Of 200 seeds of `sim --still`, 48 had failed, about half for maintenance and hal
 - A group under `min_records`, or a forgotten key, still ends its page. The resolution says that there are no data, or that the key is no longer watched.
 - Waits are not dated from the sites' logs, after a partial finding or after a time that nobody judged. That was not tried.
 - A low total's page may now wait two minutes for refused records, and longer while an ended gap is in the window. That narrows its deadline, and `refused_input_delays_no_page` was loosened to match. A share or a difference that only a refusal or a stopped source takes across still pages.
-- The checker allows more than the product does. It excuses a withheld page for any formula of totals, after any absence and not only a restart, and for keyless records with no end at two minutes. Once a page has parted from its status, only the check of owed pages bounds that. Tightening it was not tried.

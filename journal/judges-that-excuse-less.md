@@ -20,6 +20,22 @@ Each was taken out or narrowed, and then the first seeds and all 565 saved plans
 | A disk that hangs for over a second excuses lateness until its site's lease ends | Kept, as the guarantees say: it counts as a silent site |
 | The simulator charges no time for a step | Kept. `crates/protocol/tests/stories/work.rs` counts the work of each input and step |
 
+## Pages that part from their status
+
+[A review](review-of-tests-changed-after-93567dac.md) found that the fixes after 93567dac had given the checker wider excuses than the guarantees have. The tests of these rows are in `sim/tests/parted.rs` and `sim/invariants.rs`.
+
+| The excuse | Now |
+|---|---|
+| A page that was once withheld or kept could stay so | It must follow within its wait and deadline after the last tick that had a cause. A lease later it is wrong |
+| Any absence counted as missed records | Only a restart does, which the record now lists, and for a lease and 3 s after the site can be heard. Runs of real processes list none, and so excuse none |
+| Any formula of totals could wait for refused records | Only one that is across with no records, or that is compared with its past |
+| A refusal, or records without keys, excused a page for as long as they lasted | The guess drains after two minutes. It uses the sums from around the gap's start, and not the most that the site ever had |
+| One record without a key counted at every site | Such records count at their own site, if no record with a key comes between them. They count at all sites only while no record of the rule has a key |
+| SAFE could keep an incident while any site had leave, or if the product said that it was kept | Its own cut must leave out a site, or have one whose leave fell in an incident that was held already |
+
+The check of owed pages had a second excuse for refusals, which filled any formula without end. Two of the new tests still passed a missing page until that went too.
+A first try counted records without keys only at their own site. The plan `new-site-ends-blindness` then failed, and the product was right: when no record has a key, a silent customer's may be among them at any site.
+
 ## Sampling
 
 A sample of subsets can accuse a product that is right: all of the sampled ones may be across, and the one that it really had may not be.

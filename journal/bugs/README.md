@@ -9,7 +9,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 - [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
-- [The checker takes a page for its alert's state](checker-takes-a-page-for-its-alerts-state.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
@@ -52,6 +51,7 @@ Each file argues that the product cannot tell two cases apart. They still harm u
 
 Where a fix left a case open, the known issues list that too.
 
+- [The checker takes a page for its alert's state](checker-takes-a-page-for-its-alerts-state.md)
 - [An accepted loss hid later damage to older segments](accepted-loss-hides-later-damage.md)
 - [A site that is added blinds low totals](added-site-blinds-low-totals.md)
 - [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)

@@ -166,6 +166,18 @@ impl<'a> Oracle<'a> {
             .collect()
     }
 
+    /// The same at one site. It gives no ticks if that site's sums were not kept.
+    pub(crate) fn keyless_ticks_at(&self, site: usize) -> Vec<u64> {
+        let (&Place::Keyed(series), true) = (&self.place, self.ledger.has_sums_of(site)) else {
+            return Vec::new();
+        };
+        let index = self.ledger.summarizer().keyless_index(series);
+        let has_some = |row: &&Row| self.ledger.sums(site, row).get(index).is_some_and(|count| *count > 0);
+        let mut ticks = Vec::from_iter(self.ledger.rows(site).iter().filter(has_some).map(|row| row.tick.0));
+        ticks.dedup();
+        ticks
+    }
+
     /// The ticks that the rule's windows reach over, once `tick` has ended.
     pub fn window(&self, tick: Tick) -> RangeInclusive<Tick> {
         let covered = || self.rule.windows.iter().map(|window| covered(window, tick.0));

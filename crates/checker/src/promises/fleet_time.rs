@@ -31,7 +31,14 @@ fn shifted(record: &Record, time: &WrongTime) -> Record {
     for leave in &mut record.maintenance {
         instants.extend([&mut leave.asked_ms, &mut leave.stored_ms, &mut leave.until_ms]);
     }
-    for span in record.refusals.iter_mut().map(|it| &mut it.when_ms).chain(record.ledger.row_edits_ms()) {
+    let restarts = record.restarts.iter_mut().map(|it| &mut it.when_ms);
+    for span in record
+        .refusals
+        .iter_mut()
+        .map(|it| &mut it.when_ms)
+        .chain(restarts)
+        .chain(record.ledger.row_edits_ms())
+    {
         instants.extend([&mut span.start, &mut span.end]);
     }
     for seen in &mut record.sightings {

@@ -5,6 +5,7 @@
 //! if every fair guess calls for it.
 
 mod uncounted;
+mod untaken;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeSet, HashMap};
@@ -15,6 +16,7 @@ use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 
+use self::untaken::Untaken;
 use super::absences::{Absences, Lack};
 use super::sides::Side;
 use super::{Alert, Case, DEADLINE_TICKS, FaultKind, SLACK_MS, ranges};
@@ -98,6 +100,8 @@ struct Choices {
 pub struct Guesses<'a> {
     case: &'a Case<'a>,
     absences: OnceCell<Absences>,
+    /// By site.
+    untaken: OnceCell<Vec<Vec<Untaken>>>,
     takeovers: OnceCell<Vec<u64>>,
     histories: RefCell<Histories>,
     /// By key: the tick of each cut that clients were told of, and the tick at which they were.
@@ -108,8 +112,8 @@ pub struct Guesses<'a> {
 
 impl<'a> Guesses<'a> {
     pub fn new(case: &'a Case<'a>) -> Self {
-        let (absences, takeovers, histories, cuts, keys) = Default::default();
-        Self { case, absences, takeovers, histories, cuts, keys }
+        let (absences, untaken, takeovers, histories, cuts, keys) = Default::default();
+        Self { case, absences, untaken, takeovers, histories, cuts, keys }
     }
 
     pub fn absences(&self) -> &Absences {
@@ -223,7 +227,8 @@ impl<'a> Guesses<'a> {
         let is_gone = absences.is_gone(site, &(tick..tick + self.case.grace_ticks()));
         let began = absences.since(site, tick);
         let refused = absences.at(site, tick).find(|it| matches!(it.lack, Lack::Refused(_)));
-        // Records that were turned away during an incident hold its page. They hold no page back.
+        let only_refuses = absences.at(site, tick).all(|it| matches!(it.lack, Lack::Refused(_)));
+        // Records that were turned away during an incident hold its page. Only [`uncounted`] lets them hold one back.
         let refusal_holds = || {
             lean == Lean::Back
                 && absences.at(site, tick).all(|it| it.began == began && matches!(it.lack, Lack::Refused(_)))
@@ -243,6 +248,7 @@ impl<'a> Guesses<'a> {
                         .collect(),
                 );
             }
+            Recall::Any { .. } if lean == Lean::NotAcross && only_refuses => return Some(vec![truth]),
             Recall::Any { .. } => (false, true),
             Recall::Full { .. } if refused.is_some() && refusal_holds() => (true, false),
             Recall::Full { .. } if refused.is_some() || has(Lack::Unknown) || had_leave() => (false, true),
@@ -285,8 +291,7 @@ impl<'a> Guesses<'a> {
             choices.extend(parts.iter().flat_map(|part| pasts.iter().map(|past| added(&kept, past, *part))));
         }
         // A site whose sums are unknown may have any share of a total, until it counts as dead.
-        let is_unseen = absences.at(site, tick).any(|it| !matches!(it.lack, Lack::Refused(_)));
-        let may_put_off = lean == Lean::NotAcross && overdue_ticks == 0 && is_unseen;
+        let may_put_off = lean == Lean::NotAcross && overdue_ticks == 0 && !only_refuses;
         if may_put_off && fires_on_silence && (self.may_lack_its_part(site, began, tick) || had_leave()) {
             choices.push(vec![i64::MAX.into(); dims]);
         }

@@ -23,6 +23,7 @@ mod leases;
 mod lookups;
 mod loss;
 mod pages;
+mod parted;
 mod ranges;
 mod record;
 mod rule;
@@ -51,7 +52,7 @@ pub use self::lookups::Ask;
 pub use self::loss::LossRate;
 pub use self::record::{
     Applied, Channel, FaultKind, FaultSpan, Maintenance, Oversized, Page, Question, Record, Refusal, Relabel,
-    Sighting, Uncounted, WrongTime,
+    Restart, Sighting, Uncounted, WrongTime,
 };
 pub use self::verdict::{Broken, Counts, Excuse, Promise, Severity, Verdict};
 

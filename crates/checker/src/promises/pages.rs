@@ -1,14 +1,15 @@
 //! Pages follow statuses: on-call is told what the clients are. [`super::incidents`] judges pages by the truth itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 
 use safezone_coordinator::json::{IncidentState, Phase, ReasonCode, State};
 use safezone_protocol::{TICK_MS, Tick};
 
-use super::guesses::Lean;
+use super::parted::{Causes, Parted};
 use super::timeline::Timeline;
 use super::waits::Past;
-use super::{Alert, Case, DEADLINE_MS, FaultKind, Page, Promise, Record, Sighting, Verdict, fires};
+use super::{Alert, Case, DEADLINE_MS, FaultKind, Page, Promise, Record, SLACK_MS, Sighting, Verdict, fires};
 
 /// The alerts that a receiver holds open for one rule or group. An edit of a rule's `labels` swaps one for another.
 #[derive(Default)]
@@ -56,8 +57,12 @@ pub fn check(
     }
 
     let (mut open, mut pages) = (Open::default(), pages.iter().peekable());
-    // Once a page has parted from its status, it is for [`super::incidents`] to say by when it must follow.
-    let (mut is_withheld, mut is_kept) = (false, false);
+    let causes = Causes { case, timeline, alert };
+    // A page's wait runs from when the value is across both with and without the input that no status counts.
+    let wait_ticks = case.oracle.rule.for_ms.div_ceil(TICK_MS);
+    let wait_ticks = if wait_ticks > 0 { wait_ticks + case.longest_look_ticks() } else { 0 };
+    // The ticks at which its page may have parted from its status, if it has not followed since.
+    let (mut withheld_at, mut kept_at, mut last_cut) = (None, None, None);
     for seen in changes {
         let (until_ms, status, mut was_paged) = (seen.at_ms + DEADLINE_MS, &seen.status, false);
         // An edit that removes the rule resolves its page without a new epoch.
@@ -68,15 +73,20 @@ pub fn check(
         // Changes that are stored together are paged together, under the epoch of the last.
         was_paged |= pages.peek().is_some_and(|page| page.is_firing && page.at_ms <= seen.at_ms + TICK_MS);
         let cut = status.cut_tick.unwrap_or(Tick::at(status.changed_at_unix_ms).0);
-        is_withheld = open.0.is_empty()
-            && if fires(status) {
-                is_withheld || timeline.guesses.allow_uncounted(alert, cut, Lean::NotAcross)
-            } else {
-                is_withheld && status.status != State::Safe
-            };
-        let may_be_excused = |site| timeline.guesses.may_be_excused(site, cut);
-        is_kept = status.incident.as_ref().is_some_and(|it| it.phase == Phase::Held)
-            && (is_kept || (0..case.record.sites).any(may_be_excused));
+        let begins =
+            |parted, ticks: RangeInclusive<u64>| ticks.rev().find(|it| causes.may_begin(parted, *it));
+        withheld_at = match open.0.is_empty() && status.status != State::Safe {
+            true if fires(status) => {
+                begins(Parted::Withheld, cut.saturating_sub(wait_ticks)..=cut).max(withheld_at)
+            }
+            true => withheld_at,
+            false => None,
+        };
+        // An alert that is UNCERTAIN may recover, and have its page kept, with no new epoch.
+        let since = last_cut.take().unwrap_or(cut).min(cut);
+        let is_held = status.incident.as_ref().is_some_and(|it| it.phase == Phase::Held);
+        kept_at = is_held.then(|| begins(Parted::Kept, since..=cut).or(kept_at)).flatten();
+        last_cut = (is_held && status.status == State::Uncertain).then_some(cut);
         // While the store is down no poll is answered, and a rollback can take a change back before anyone has paged it.
         let later = &case.sightings[case.sightings.partition_point(|it| it.at_ms <= seen.at_ms)..];
         let read_ms = later.iter().find(|it| it.is_current()).map_or(until_ms, |it| it.at_ms.max(until_ms));
@@ -102,11 +112,39 @@ pub fn check(
             let mut outages = case.faults.iter().filter(|it| it.kind == FaultKind::TooFewCoordinators);
             case.definition.loses_its_alerts() && outages.any(|it| it.covers(seen.at_ms, period_ms.end))
         };
-        if fires(status) && open.0.is_empty() && !was_paged && !is_withheld && !is_gone() {
-            verdict.late(Promise::OnePage, when_ms(), alert.describe(seen, "nobody was paged"));
-        } else if status.status == State::Safe && !open.0.is_empty() && !is_overtaken && !is_kept {
-            verdict.wrong(Promise::OnePage, when_ms(), alert.describe(seen, "its page stayed open"));
+        // A page that follows does so under a new epoch, so one that had parted was late if this change stood for too long.
+        let overdue_ms = |parted, began| {
+            let until_ms = when_ms().end.min(polled_ms).min(period_ms.end);
+            let until_ms = pages.clone().next().map_or(until_ms, |page| page.at_ms.min(until_ms));
+            let due = causes.lapse(parted, began..Tick::at(until_ms.saturating_sub(SLACK_MS)).0)?;
+            Some(Tick(due).end_ms().max(seen.at_ms)..until_ms).filter(|it| !it.is_empty())
+        };
+        if fires(status) && open.0.is_empty() && !was_paged && !is_gone() {
+            let evidence = || alert.describe(seen, "nobody was paged");
+            match withheld_at.map(|began| overdue_ms(Parted::Withheld, began)) {
+                None => verdict.late(Promise::OnePage, when_ms(), evidence()),
+                Some(Some(when_ms)) => report_overdue(case, when_ms, evidence(), verdict),
+                Some(None) => {}
+            }
+        } else if status.status == State::Safe && !open.0.is_empty() && !is_overtaken {
+            let evidence = || alert.describe(seen, "its page stayed open");
+            match kept_at.map(|began| overdue_ms(Parted::Kept, began)) {
+                None => verdict.wrong(Promise::OnePage, when_ms(), evidence()),
+                Some(Some(when_ms)) => report_overdue(case, when_ms, evidence(), verdict),
+                Some(None) => {}
+            }
         }
+    }
+}
+
+/// A page that comes or resolves a lease late is wrong.
+fn report_overdue(case: &Case, when_ms: Range<u64>, evidence: String, verdict: &mut Verdict) {
+    if when_ms.end - when_ms.start >= case.oracle.lease_ms && !case.record.has_bad_advice {
+        verdict.wrong(Promise::OnePage, when_ms, evidence);
+    } else if case.has_fault(when_ms.start, when_ms.end, |kind| *kind == FaultKind::Lossy) {
+        verdict.late_in_loss(Promise::OnePage, when_ms, evidence);
+    } else {
+        verdict.late(Promise::OnePage, when_ms, evidence);
     }
 }
 

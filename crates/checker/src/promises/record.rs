@@ -36,6 +36,9 @@ pub struct Record {
     /// When sites turned away any of their records, as late or for a full disk.
     #[serde(default)]
     pub refusals: Vec<Refusal>,
+    /// When sites were stopped, and took no records until they had started again.
+    #[serde(default)]
+    pub restarts: Vec<Restart>,
     /// When the line into some coordinator was full. That excuses nothing, since the product's own traffic fills it.
     #[serde(default)]
     pub full_lines: Vec<std::ops::Range<u64>>,
@@ -118,6 +121,7 @@ impl Record {
             faults: Vec::new(),
             leaders: Vec::new(),
             refusals: Vec::new(),
+            restarts: Vec::new(),
             full_lines: Vec::new(),
             labels: Vec::new(),
             relabels: Vec::new(),
@@ -152,6 +156,15 @@ pub struct Refusal {
     pub when_ms: std::ops::Range<u64>,
     /// Whether it took none at all meanwhile.
     pub is_total: bool,
+}
+
+/// A spell in which a site had no process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restart {
+    /// The site.
+    pub site: usize,
+    /// From the end of one process until the next one served.
+    pub when_ms: std::ops::Range<u64>,
 }
 
 /// A report that was larger than its coordinator takes.

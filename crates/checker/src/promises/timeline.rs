@@ -38,6 +38,11 @@ impl Stretch {
         case.health.iter().filter_map(stretch).collect()
     }
 
+    /// Whether a finding of a tick is due within the usual deadline.
+    pub fn is_due_at(&self, case: &Case, tick: u64) -> bool {
+        self.ticks.contains(&tick) && self.deadline_ticks(case, 0) == case.grace_ticks()
+    }
+
     /// How long after a wait of so many ticks began its change is due.
     ///
     /// While a site is in doubt, findings can turn from partial to whole at any time, and only a whole one starts the

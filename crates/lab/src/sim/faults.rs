@@ -12,7 +12,7 @@ use super::plan::{Disk, Episode, Fault, Target, Way};
 use super::site::{LATE_SPAN_TICKS, SiteHost};
 use super::sometimes::Sometimes;
 use super::world::{Event, World};
-use crate::promises::{FaultKind, Refusal};
+use crate::promises::{FaultKind, Refusal, Restart};
 
 /// The longest election of the store's own that the time budget has room for.
 const ELECTION_MS: u64 = 700;
@@ -89,6 +89,8 @@ impl World<'_> {
                 if !self.stopped.contains(&Node::Site(*site)) {
                     self.stop(Node::Site(*site));
                     self.start(Node::Site(*site));
+                    let now_ms = self.outside.agenda.now_ms;
+                    self.outside.record.restarts.push(Restart { site: *site, when_ms: now_ms..now_ms });
                 }
             }
             (Fault::Drought(sites), _) => sites.iter().for_each(|site| self.droughts[*site] -= 1),
@@ -147,6 +149,9 @@ impl World<'_> {
                 self.stop(node);
                 if let (Fault::PowerLoss(..), Node::Site(site)) = (fault, node) {
                     self.sites[site].kept = None;
+                }
+                if let Node::Site(site) = node {
+                    self.outside.record.restarts.push(Restart { site, when_ms: when.clone() });
                 }
                 self.swap_disk(node, *disk, when);
             }

@@ -1,21 +1,28 @@
 //! Guesses at input that no status counts, and that may neither open nor end a page.
 //!
-//! That is the input of a site which has only just left on maintenance. For a total, it is also what a site has turned away, or
-//! could not be sent while it was down.
+//! That is the input of a site which has only just left on maintenance. For a low total, or one that is compared with its past,
+//! it is also what a site has turned away, or could not be sent while it restarted.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::rc::Rc;
 
 use safezone_protocol::{TICK_MS, Tick};
 
-use super::super::absences::Lack;
 use super::super::sides::Side;
 use super::super::{Alert, DEADLINE_MS, FaultKind, FaultSpan, ranges};
-use super::{Choices, Guesses, Lean, PATIENCE_TICKS, Recall, STORED_TICKS, added};
+use super::{Choices, Guesses, Lean, PATIENCE_TICKS, Recall, STORED_TICKS, Untaken, added};
+use crate::oracle::History;
 
 impl Guesses<'_> {
+    /// The sites that may have only just left on maintenance at a tick.
+    pub fn excused(&self, tick: u64) -> impl Iterator<Item = usize> {
+        let sites = self.case.record.maintenance.iter().map(|it| it.site);
+        sites.filter(move |site| self.may_be_excused(*site, tick))
+    }
+
     /// Whether a site may have left on maintenance in the two minutes before a tick, and may not be back yet.
-    pub fn may_be_excused(&self, site: usize, tick: u64) -> bool {
+    fn may_be_excused(&self, site: usize, tick: u64) -> bool {
         let (case, at_ms) = (self.case, tick * TICK_MS);
         let (grace_ms, is_moving) =
             (case.grace_ticks() * TICK_MS, |it: &FaultKind| *it == FaultKind::Moving(site));
@@ -31,24 +38,10 @@ impl Guesses<'_> {
     /// Whether there may be such input at a tick, and the value leans this way under some fair guess at it.
     pub fn allow_uncounted(&self, alert: &Alert, tick: u64, lean: Lean) -> bool {
         let (case, rule) = (self.case, self.case.oracle.rule);
-        let is_total = lean == Lean::NotAcross && !rule.condition.statistic.is_per_record();
-        // The ledger does not say at which sites records lacked their keys.
-        let reach_ticks = rule.span_ticks() + case.news_ticks();
-        let keyless =
-            if is_total { case.oracle.keyless_ticks(&case.scope.others) } else { Default::default() };
-        let keyless = ranges::merged(keyless.into_iter().map(|it| it..it + 2 * reach_ticks));
-        let keyless =
-            keyless.iter().find(|it| it.contains(&tick)).map(|it| it.start.saturating_sub(reach_ticks)..tick);
-        let untaken = |site| match is_total {
-            true => ranges::merged(self.untaken(site, tick).into_iter().chain(keyless.clone())),
-            false => Vec::new(),
-        };
-        let has_some = |site: &usize| self.may_be_excused(*site, tick) || !untaken(*site).is_empty();
-        let recent = tick.saturating_sub(PATIENCE_TICKS + case.news_ticks())..tick + 1;
-        let mut sites = BTreeSet::from_iter(self.absences().sites(recent).filter(has_some));
-        if keyless.is_some() {
-            sites.extend(&BTreeSet::from_iter(0..case.record.sites) - &self.outsiders(tick));
-        }
+        let is_filled = lean == Lean::NotAcross && self.falls_with_fewer_records(alert, tick);
+        let untaken = |site| self.untaken(site, tick).filter(|_| is_filled);
+        let mut sites = BTreeSet::from_iter(self.excused(tick));
+        sites.extend((0..case.record.sites).filter(|site| untaken(*site).next().is_some()));
         if sites.is_empty() {
             return false;
         }
@@ -61,13 +54,32 @@ impl Guesses<'_> {
             } else {
                 vec![own.at(tick)]
             };
-            let spells = untaken(site);
+            // A site learns of a gap only after it has begun, and one that still takes nothing may lack all that it had.
+            let lacked =
+                ranges::merged(untaken(site).map(|it| match tick < it.ticks.end + case.news_ticks() {
+                    true => 0..tick,
+                    false => it.ticks.start.saturating_sub(case.news_ticks())..it.ticks.end,
+                }));
             let shortest = rule.windows.iter().map(|window| window.ticks).min()?;
-            let part = 2.0 * spells.iter().map(|it| it.end - it.start).sum::<u64>() as f64 / shortest as f64;
-            for then in spells.iter().flat_map(|it| it.start.saturating_sub(STORED_TICKS)..it.end) {
-                let (now, past) = (own.at(tick), own.at(then));
-                let filled = added(&now, &past, part).into_iter().zip(now.into_iter().zip(past));
-                all.push(filled.map(|(sum, (now, past))| sum.clamp(now.min(past), now.max(past))).collect());
+            let part = 2.0 * lacked.iter().map(|it| it.end - it.start).sum::<u64>() as f64 / shortest as f64;
+            for &Untaken { ref ticks, noticed_at, .. } in untaken(site) {
+                // A guess at a gap that goes on runs out as an absent site's sums do.
+                let overdue_ticks =
+                    if tick < ticks.end { tick.saturating_sub(noticed_at + PATIENCE_TICKS) } else { 0 };
+                let part = part.min(self.part_left_after(overdue_ticks));
+                let heard = ticks.start.saturating_sub(STORED_TICKS + case.news_ticks())..noticed_at;
+                // A window with an offset meets the gap that much later.
+                let before = rule
+                    .windows
+                    .iter()
+                    .map(|it| heard.start + it.offset_ticks..tick.min(heard.end + it.offset_ticks));
+                for then in ranges::merged(before).into_iter().flatten() {
+                    let (now, past) = (own.at(tick), own.at(then));
+                    let filled = added(&now, &past, part).into_iter().zip(now.into_iter().zip(past));
+                    all.push(
+                        filled.map(|(sum, (now, past))| sum.clamp(now.min(past), now.max(past))).collect(),
+                    );
+                }
             }
             all.dedup();
             Some(Choices { plain: all[..1].to_vec(), all })
@@ -80,23 +92,30 @@ impl Guesses<'_> {
         search().unwrap_or(true)
     }
 
-    /// The spells in which a site may have taken no records, and that a total at a tick may still lack. Each begins
-    /// when the site may last have been heard.
-    fn untaken(&self, site: usize, tick: u64) -> Vec<Range<u64>> {
-        let (case, absences) = (self.case, self.absences());
-        let reach_ticks = case.news_ticks();
-        let is_down = |it: &&FaultSpan| {
-            matches!(it.kind, FaultKind::Unreachable(of) | FaultKind::Impaired(of) if of == site)
-                && it.touches(tick.saturating_sub(reach_ticks) * TICK_MS, tick * TICK_MS)
+    /// Whether some site is turning records away at a tick, or lately has, and the value may not be across with those.
+    pub fn allow_untaken(&self, alert: &Alert, tick: u64) -> bool {
+        self.absences().refusals().any(|it| it.contains(&tick))
+            && self.allow_uncounted(alert, tick, Lean::NotAcross)
+    }
+
+    /// Whether an alert is of a total that is across with no records, or that is compared with its past.
+    fn falls_with_fewer_records(&self, alert: &Alert, tick: u64) -> bool {
+        let (oracle, windows) = (self.case.oracle, &self.case.oracle.rule.windows);
+        let is_low = |all: Rc<History>| {
+            Side::of_key(oracle, alert.key, tick, &vec![0; all.at(tick).len()]).across != Some(false)
         };
-        let down =
-            case.faults.iter().filter(is_down).map(|it| Tick::at(it.from_ms).0..Tick::at(it.until_ms).0);
-        let refusals = absences.at(site, tick).filter(|it| matches!(it.lack, Lack::Refused(_)));
-        let spells = down.filter(|it| it.end <= tick + case.grace_ticks()).chain(refusals.map(|it| {
-            // A site that is still turning records away may lack all that it had.
-            it.began.saturating_sub(case.oracle.rule.span_ticks())..tick.max(it.began)
-        }));
-        ranges::merged(spells.map(|it| it.start.saturating_sub(case.news_ticks())..it.end))
+        !oracle.rule.condition.statistic.is_per_record()
+            && (windows.iter().any(|it| it.offset_ticks != windows[0].offset_ticks)
+                || self.history(None, alert).is_some_and(is_low))
+    }
+
+    /// The spells whose records a site did not take, and that a page may still wait for at a tick.
+    fn untaken(&self, site: usize, tick: u64) -> impl Iterator<Item = &Untaken> {
+        let case = self.case;
+        let by_site = self.untaken.get_or_init(|| Untaken::by_site(case));
+        by_site[site]
+            .iter()
+            .filter(move |it| it.ticks.start <= tick + case.grace_ticks() && tick < it.lapses_at)
     }
 
     /// Whether one site is restarting on maintenance throughout some ticks, the leader must have its last sums, and with

@@ -102,7 +102,9 @@ impl Incidents<'_> {
             let may_not_be = |holders| {
                 self.guesses().allow_without(&holders, self.alert, tick, Recall::LOOSE, Lean::NotAcross)
             };
-            self.is_remembered(tick) && !self.holders_among(&absent, it).any(may_not_be)
+            self.is_remembered(tick)
+                && !self.holders_among(&absent, it).any(may_not_be)
+                && !self.guesses().allow_untaken(self.alert, tick)
         };
         let overdue = self.overdue(firing, ticks, is_across)?;
         // An incident is no longer held once one of its sites has returned failing, and has taken the value across before the

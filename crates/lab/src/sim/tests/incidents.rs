@@ -12,12 +12,12 @@ use crate::bench::Silences;
 use crate::promises::Severity::{Late, Wrong};
 use crate::promises::{Page, Promise};
 
-const ERRORS: &str = "value = 'mean(status >= 500)', above = 0.1";
-const OUTAGE: &str = "value = 'count()', below = 350";
-const BY: [&str; 2] = ["[]", "['customer']"];
+pub(super) const ERRORS: &str = "value = 'mean(status >= 500)', above = 0.1";
+pub(super) const OUTAGE: &str = "value = 'count()', below = 350";
+pub(super) const BY: [&str; 2] = ["[]", "['customer']"];
 
 /// Ten requests a second at one site, between two instants in seconds.
-fn requests(site: usize, status: i64, when: Range<i64>) -> Flow {
+pub(super) fn requests(site: usize, status: i64, when: Range<i64>) -> Flow {
     Flow {
         seed: 0,
         prefix: "acme".into(),
@@ -34,7 +34,7 @@ fn requests(site: usize, status: i64, when: Range<i64>) -> Flow {
     }
 }
 
-fn away(site: usize, when: Range<u64>) -> Episode {
+pub(super) fn away(site: usize, when: Range<u64>) -> Episode {
     episode(1000 * when.start, 1000 * (when.end - when.start), Fault::Isolate(Target::Site(site), Way::Both))
 }
 
@@ -43,7 +43,14 @@ fn failover(at: u64) -> Episode {
 }
 
 /// The record of five even sites, at some of which half of all requests fail for a time.
-fn story(rule: &str, by: &str, failures: &[(usize, Range<i64>)], episodes: &[Episode]) -> Record {
+pub(super) fn story(rule: &str, by: &str, failures: &[(usize, Range<i64>)], episodes: &[Episode]) -> Record {
+    let good = (0..5).map(|site| requests(site, 200, 0..400));
+    let bad = failures.iter().map(|(site, when)| requests(*site, 502, when.clone()));
+    story_of(rule, by, good.chain(bad).collect(), episodes)
+}
+
+/// The same, with any requests.
+pub(super) fn story_of(rule: &str, by: &str, flows: Vec<Flow>, episodes: &[Episode]) -> Record {
     let rules = format!(
         "window = '10s'
          lease = '5s'
@@ -52,9 +59,7 @@ fn story(rule: &str, by: &str, failures: &[(usize, Range<i64>)], episodes: &[Epi
          fields.status = {{ type = 'number', required = false }}
          rule = [{{ name = 'errors', where = 'status > 0', by = {by}, {rule} }}]"
     );
-    let good = (0..5).map(|site| requests(site, 200, 0..400));
-    let bad = failures.iter().map(|(site, when)| requests(*site, 502, when.clone()));
-    let (rules, flows) = (RuleSet::parse(&rules).unwrap().into(), good.chain(bad).collect());
+    let rules = RuleSet::parse(&rules).unwrap().into();
     sound(&Plan { rules, flows, episodes: episodes.to_vec(), ..plan(1, 5, FLOOD).0 })
 }
 
@@ -70,7 +75,7 @@ fn assert_pages(record: &Record, expected: &[(bool, Range<u64>)]) {
     assert!(pages.len() == expected.len() && pages.iter().zip(expected).all(fits), "{pages:?}");
 }
 
-fn falsified(record: &Record, falsify: impl FnOnce(&mut Vec<Page>)) -> Verdict {
+pub(super) fn falsified(record: &Record, falsify: impl FnOnce(&mut Vec<Page>)) -> Verdict {
     let mut record = record.clone();
     let pages = record.pages.as_mut().unwrap();
     falsify(pages);

@@ -6,6 +6,7 @@ mod incidents;
 mod kinds;
 mod narrowed;
 mod overload;
+mod parted;
 mod planted;
 mod rolling;
 mod saved;
