@@ -35,6 +35,10 @@ Each was taken out or narrowed, and then the first seeds and all 565 saved plans
 
 The check of owed pages had a second excuse for refusals, which filled any formula without end. Two of the new tests still passed a missing page until that went too.
 A first try counted records without keys only at their own site. The plan `new-site-ends-blindness` then failed, and the product was right: when no record has a key, a silent customer's may be among them at any site.
+A second try took a gap's earlier sums only from around its start. Seed 137 then failed, since a window with an offset meets the gap that much later.
+
+The checker accepts two things that it did not, since the guarantees treat a site on maintenance like a missing one. FIRING may precede its page by the page's own `for`, and a status's `for` may count that site's last sums.
+It still allows a second `for` after refused records, which the guarantees no longer do. It also counts records without keys whether or not their field is required.
 
 ## Sampling
 

@@ -5,6 +5,8 @@ The verdicts come from reading, and no test was run. No existing plan has anothe
 
 ## Weaker
 
+The rows on `invariants.rs`, `pages.rs` and `owed.rs` have since been [narrowed](judges-that-excuse-less.md#pages-that-part-from-their-status).
+
 The first five come from one decision: [a page may part from its status](absent-sites.md#input-that-no-status-counts). That mends pages which were known to be false,
 so the old checks cannot simply come back. But their replacements allow more than the decision needs.
 
