@@ -20,12 +20,15 @@ def value_with(alert: Any, tick: int, excused: frozenset[str], their_tick: int) 
     return alert.rule.value_of(rest[0] + theirs[0], rest[1] + theirs[1])
 
 
-def first_tick_unrecovered(alert: Any, status: dict[str, Any], deadline: int) -> int:
-    """From this tick to the status's cut, the true value over all sites has never been back for `deadline` ticks on end."""
+def first_tick_unsettled(alert: Any, status: dict[str, Any], deadline: int) -> int:
+    """From this tick to the status's cut, the true value over all sites has never been on the status's side for `deadline` ticks on end."""
     tick = cut = int(status["cut_tick"])
-    first = cut - deadline
-    while tick >= max(first, status["incident"]["started_at_unix_ms"] // TICK_MS):
-        if alert.rule.recover_at is not None and options.is_beyond(alert.rule, alert.value(tick), is_firing=True):
+    first, is_held = cut - deadline, status["status"] == "SAFE"
+    if alert.rule.recover_at is None:
+        return first
+    while tick >= max(first, status["incident"]["started_at_unix_ms"] // TICK_MS if is_held else 0):
+        value = alert.value(tick)
+        if options.is_beyond(alert.rule, value, is_firing=True) and (is_held or not options.is_beyond(alert.rule, value)):
             first = tick - deadline
         tick -= 1
     return first
@@ -34,14 +37,14 @@ def first_tick_unrecovered(alert: Any, status: dict[str, Any], deadline: int) ->
 def absences(alert: Any, status: dict[str, Any]) -> Iterator[tuple[int, list[dict[str, Any]]]]:
     """The ticks at which excused sites can have held or withheld the page of this status, each with their outages.
 
-    From the last of those, the page has its rule's own deadline to follow the status. That of a held page runs only while
-    the value is back, since nothing recovers short of `recover_at`.
+    From the last of those, the page has its rule's own deadline to follow the status. It does not run while the value
+    is between `recover_at` and the limit, where nothing fires or recovers.
     """
     truth, cut, is_held = alert.truth, status["cut_tick"], status["status"] == "SAFE"
     if is_held and status["incident"]["phase"] != "held":
         return
     deadline = alert.deadline_ms(fires=not is_held) // TICK_MS
-    for tick in range(cut, (first_tick_unrecovered(alert, status, deadline) if is_held else cut - deadline) - 1, -1):
+    for tick in range(cut, first_tick_unsettled(alert, status, deadline) - 1, -1):
         start, end = tick * TICK_MS, (tick + 1) * TICK_MS
         # A cut leaves out a site that went before it could answer.
         away = truth.outages("site", start, status["changed_at_unix_ms"] if tick == cut else end)

@@ -61,6 +61,13 @@ class Maintenance(unittest.TestCase):
             self.assertFalse(is_explained(side, explaining, has_leave=False))
             self.assertFalse(is_explained(side, explaining, cut=2240))
 
+    def test_a_pages_deadline_stands_still_only_between_recover_at_and_the_limit(self):
+        rule = SimpleNamespace(limit=0.25, recover_at=0.125, side="above")
+        for side, value, first in (("SAFE", 0.2, 870), ("FIRING", 0.2, 870), ("SAFE", 0.1, 970), ("FIRING", 0.3, 970)):
+            alert = SimpleNamespace(rule=rule, value=lambda tick, value=value: value if tick >= 900 else None)
+            status = {"status": side, "cut_tick": 1000, "incident": {"started_at_unix_ms": 0}}
+            self.assertEqual(excused.first_tick_unsettled(alert, status, 30), first)
+
 
 class Incidents(unittest.TestCase):
     def test_the_end_of_one_incident_is_not_the_end_of_the_next(self):
