@@ -248,6 +248,26 @@ fn a_wait_ends_once_an_excused_sites_records_have_left_the_window() {
 }
 
 #[test]
+fn a_low_total_pages_nobody_as_a_returning_site_turns_its_backlog_away() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '60s'"), [100; 3]);
+        stage.stop(0);
+        stage.run_to(75.0);
+        let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(75.0));
+        stage.gaps[0] =
+            Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+        set_totals(&mut stage, [25, 100, 100]);
+        stage.restart_with(0, true);
+        stage.run_to(77.0);
+        let from = Stage::tick_ending(77.0);
+        stage.gaps[0].add(Gap { cause: Caveat::LateRecords, from, through: from, is_growing: true });
+        stage.run_to(90.0);
+        assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
+        assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
+    }
+}
+
+#[test]
 fn an_excused_sites_absence_is_no_part_of_a_pages_wait() {
     for (config, takes_over) in
         totals("below = 270\nfor = '60s'").iter().flat_map(|it| [(it, false), (it, true)])
