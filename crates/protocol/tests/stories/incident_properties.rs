@@ -137,6 +137,17 @@ fn a_site_that_leaves_just_as_another_returns_pages_nobody() {
     assert_eq!(told(&stage), [""; 0]);
 }
 
+#[test]
+fn a_slight_failure_has_one_page_although_two_sites_lose_their_disks() {
+    let rule = Rule { kind: ("sum(x)", "above", 1.0), is_keyed: false, slack: 0, wait: 0, keep: 0 };
+    let (mut stage, loads) = (rule.stage(), [995, 105, 431]);
+    load(&mut stage, loads);
+    stage.run(10 * BEAT_MS);
+    let away = |from, length| Some(Absence { from, length, loses_its_disk: true });
+    play(&mut stage, &[loads], [away(8, 37), away(0, 1), None]);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
