@@ -12,8 +12,8 @@ use super::scope::Return;
 use super::stand_ins::{KeyId, Rows, StandIn, add_scaled, fires_on_silence, stretch};
 use crate::sites::Departure;
 use crate::store::Blame;
-use crate::timing::ABSENCE_TICKS;
-use crate::{Caveat, Gap, GapKind, Gaps, SiteId, Tick, Uncovered};
+use crate::timing::{ABSENCE_TICKS, PROMISE_MS};
+use crate::{Caveat, Gap, GapKind, Gaps, SiteId, TICK_MS, Tick, Uncovered};
 
 /// Until sums cover [`ABSENCE_TICKS`], the rest of their window may hold this many times what they suggest.
 const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
@@ -328,6 +328,26 @@ impl<'a> Absences<'a> {
         let falls = self.falls(key, &sums, filling.aged_at).unwrap_or_default();
         add_scaled(rule, &mut sums, &filled, falls.into_iter().chain(repeat(1.0)));
         sums
+    }
+
+    /// The `presumed` sums of a total with the records that sites on new disks are still due. Their stand-ins shrink with
+    /// every tick, while their records come in batches.
+    pub fn with_next_batches(&self, key: KeyId, mut presumed: Vec<i128>) -> Vec<i128> {
+        let is_refilling = |it: &&Absent<'_>| {
+            !self.rule.condition.statistic.is_per_record()
+                && matches!(&it.lack, Lack::Gaps(gaps) if gaps.has(&Caveat::LostInput))
+        };
+        for absent in self.sites.iter().filter(is_refilling) {
+            let had = absent.stand_in.and_then(|it| it.word.sums.get(key));
+            let Some((had, has)) = had.zip(self.part(absent.site, key)) else { continue };
+            let each = had.iter().zip(has).zip(absent.uncovered.iter().zip(&self.rule.windows));
+            let due = each.map(|((&had, &has), (it, window))| {
+                let lacking = 1.0 - it.unseen - has as f64 / had as f64;
+                lacking.max(0.0).min((PROMISE_MS / TICK_MS) as f64 / window.ticks as f64)
+            });
+            add_scaled(self.rule, &mut presumed, had, due);
+        }
+        presumed
     }
 
     /// The `seen` sums of a new rule if nothing has changed between its windows: each sum is like the same one in the window

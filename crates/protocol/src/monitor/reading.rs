@@ -235,9 +235,12 @@ impl Reading<'_> {
 
     /// Whether the value is back with these gaps filled, and no site at fault is hidden in one.
     pub fn is_over(&self, up_to: GapKind) -> bool {
-        let presumed = || self.absences.presume(self.key, self.sums, self.as_at_start(up_to));
-        (self.is_forgotten() || self.level(&presumed()) == Some(Level::Back))
-            && self.suspects(up_to).is_empty()
+        let is_back = || {
+            let presumed = self.absences.presume(self.key, self.sums, self.as_at_start(up_to));
+            self.level(&presumed) == Some(Level::Back)
+                && self.level(&self.absences.with_next_batches(self.key, presumed)) == Some(Level::Back)
+        };
+        (self.is_forgotten() || is_back()) && self.suspects(up_to).is_empty()
     }
 
     /// Whether records that cannot be seen could take the value across. They only add to a total that is already enough.
