@@ -24,6 +24,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
 - [After a restore, a key pages by a limit that had been loosened](restored-row-pages-falsely.md)
+- [A site that returns with too old a backlog pages a low total](returning-site-pages-a-low-total.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
 - [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
@@ -356,6 +357,7 @@ Where a fix left a case open, the known issues list that too.
 - [A page resolves if its failure has moved to a site that is lost together with the leader](moved-failure-resolves-with-the-leader.md)
 - [A namespace's token removed another team's rules](namespace-token-removes-another-teams-rules.md)
 - [Listing one more value of a category pages on steady traffic](new-category-value-pages.md)
+- [A site on a new disk ends the page of a slight failure](new-disk-ends-a-slight-failure.md)
 - [A site on an empty disk pages for a total that fires `below`](new-disk-pages-a-total-that-fires-below.md)
 - [An everyday edit pages for every customer](new-field-pages-everyone.md)
 - [A new keyed rule that fires `below` paged for every customer](new-keyed-rule-pages-all.md)

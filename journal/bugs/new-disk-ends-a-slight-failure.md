@@ -1,0 +1,13 @@
+# A site on a new disk ends the page of a slight failure
+
+**Fixed.** The property `on_steady_traffic_no_short_absence_opens_closes_or_repeats_a_page` found it.
+
+**How it showed.** A total was 2% over its limit, and two sites lost their disks in turn. The page resolved a second after the larger one returned, and came again.
+
+**Cause.** That site's stand-in shrinks with every tick, while its records come in batches. Its blame would have held the page, but it had been acquitted while the other was away.
+
+**Fix.** A total is back only if it also is with up to 3 s of the records that such a site is still due.
+
+**Test.** `a_slight_failure_has_one_page_although_two_sites_lose_their_disks`.
+
+**Cost.** After a lost disk, a total's page can resolve up to 3 s later.
