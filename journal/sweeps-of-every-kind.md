@@ -23,7 +23,7 @@ At `52c5fd7d` each kind ran five equal ranges, which begin 1,000 apart from its 
 | `--large` | 6301300000 | 10 | 0 | 0 | 0 | | |
 | **All** | | **9,385** | **43** | **9** | **1,875** | **5** | **2** |
 
-Under loss, no kind of small fleet had over 0.3% of its changes late. **The fleets of 800 sites had 7 late of 13**, which is far over the 1% that is promised, and is not traced.
+Under loss, no kind of small fleet had over 0.3% of its changes late. **The fleets of 800 sites had 7 late of 13**, which is far over the 1% that is promised. [It has since been traced](bugs/large-fleets-are-late-under-loss.md).
 
 ## The wrong seeds
 

@@ -8,6 +8,13 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 ## Open
 
 - [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
+- [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
+- [An edit of a setting put thousands of firing keys in doubt for a moment](edit-of-a-setting-doubts-firing-keys.md)
+- [Three kinds of failover take over 3 s](failovers-that-take-over-3-s.md)
+- [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
+- [Under packet loss, a large fleet has more late changes than the 1% that may be](large-fleets-are-late-under-loss.md)
+- [A change is late if the leader loses a store that is slow](leader-loses-a-slow-store.md)
+- [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
@@ -27,6 +34,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A site that returns with too old a backlog pages a low total](returning-site-pages-a-low-total.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
+- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
 - [A site on an empty disk forgets a dead source](wiped-site-forgets-a-dead-source.md)
 
@@ -127,7 +135,6 @@ Where a fix left a case open, the known issues list that too.
 - [A cloned `tail` took the place of a dead one](cloned-tail-replaces-a-dead-one.md)
 - [A key that had not been watched was SAFE after a cold start](cold-start-calls-unwatched-key-safe.md)
 - [After a cold start in a flood, a watched key that crosses is UNCERTAIN until it fires](cold-start-in-a-flood-doubts-watched-keys.md)
-- [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [A token that was commented out stayed good](commented-out-token-stays-good.md)
 - [A commoner name passes for a rename, and made-up names hide one](commoner-name-passes-for-a-rename.md)
 - [A batch that could never be taken was told to try again](compressed-batch-gets-429-for-ever.md)
@@ -171,7 +178,6 @@ Where a fix left a case open, the known issues list that too.
 - [An edit of `where` makes a silent customer SAFE](edit-forgets-silent-key.md)
 - [An edit in the last seconds of a key's wait can start that wait again](edit-near-the-end-of-a-wait-restarts-it.md)
 - [Listing the value that fails as "other" resolves its page](edit-of-a-by-field-resolves-page.md)
-- [An edit of a setting put thousands of firing keys in doubt for a moment](edit-of-a-setting-doubts-firing-keys.md)
 - [An edit resolves a page while its site is away](edit-resolves-a-low-total-while-its-site-is-away.md)
 - [An edit of a limit can resolve a page on a cut from before the edit](edit-resolves-on-an-older-cut.md)
 - [An edit resolves a page while a site is missing](edit-resolves-partial-page.md)
@@ -286,7 +292,6 @@ Where a fix left a case open, the known issues list that too.
 - [Under `?key=body`, a retry that was compressed anew counted twice](key-body-gzip-retry-counts-twice.md)
 - [A recovered key's epoch goes back once its recovery has left the history](key-epoch-goes-back.md)
 - [A key was UNCERTAIN in one region because another region did not watch it](key-is-doubted-for-another-region.md)
-- [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [With `forget_after = "0s"`, a silent key fired for ever](key-is-never-forgotten-after-0s.md)
 - [A key named `constructor` breaks the dashboard](key-named-constructor-breaks-the-dashboard.md)
 - [A key that the leader had let go was answered as UNCERTAIN long after its site was back](key-that-was-let-go-stays-uncertain.md)
@@ -300,11 +305,12 @@ Where a fix left a case open, the known issues list that too.
 - [Shippers with large batches cut each other off for ever](large-uploads-cut-each-other-off-for-ever.md)
 - [A late record counted for no rule, even inside its window](late-records-count-for-no-window.md)
 - [What a site said of its sums was lost if the report came late](late-report-loses-its-caveats.md)
+- [An old status was served too long if its wait began late](late-wait-is-served-too-long.md)
 - [After a restore, a site that came back late could make an alert fire again](late-witness-revives-a-judged-alert.md)
 - [A leader that alone could not reach Alertmanager kept its place, and nobody was paged](leader-cannot-reach-receivers.md)
-- [A change is late if the leader loses a store that is slow](leader-loses-a-slow-store.md)
 - [A page was 11 s late if the leader lost etcd just after storing the alert](leader-loses-store-after-commit.md)
 - [A stream on a leader that had lost the store got the next leader's changes a second late](leader-loses-the-store-beside-a-paused-standby.md)
+- [Each site that left cost the leader a row for every name that it knew](leaving-sites-cost-by-every-name.md)
 - [One false report keeps a site missing after it has been mended](liar-locks-out-its-successor.md)
 - [One site holds every rule at 503, and is never named](liar-never-missing.md)
 - [A site that never sends its large updates holds a rule at 503 again and again](liar-returns-to-hold-the-rule-again.md)
@@ -393,7 +399,6 @@ Where a fix left a case open, the known issues list that too.
 - [OTLP in JSON lost or changed records that protobuf did not](otlp-json-differs.md)
 - [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
 - [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
-- [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
 - [A batch that was too large got another batch's acknowledgement](oversized-batch-of-another-digest-is-acknowledged.md)
 - [Alertmanager did not get a rule's own annotation named `dashboard`](own-annotation-is-overwritten.md)
 - [A grouped rule's own partial finding could be untrue for a moment](own-finding-comes-before-its-keys.md)
@@ -635,7 +640,6 @@ Where a fix left a case open, the known issues list that too.
 - [Records that are turned away just before a takeover open no ticket](takeover-swallows-rejected-ticket.md)
 - [Leaders that replaced each other on a full line started every wait again](takeovers-on-a-full-line-restart-waits.md)
 - [After one restart of Alertmanager, each takeover sent the same resolutions again](takeovers-repeat-resolution.md)
-- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [A client gets a stored change late](three-rare-late-seeds.md)
 - [A site's tickets resolved as "over" when it went missing](ticket-over-when-site-goes-missing.md)
 - [Tickets appear twice in Alertmanager after a rollback](tickets-appear-twice-after-a-rollback.md)

@@ -1,7 +1,8 @@
 # After every coordinator restarts with a long history, the first answers can be late
 
-**Fixed.** After a million keys have fired and recovered, a plain rule answers within 3 s and the keyed one within 15, given cores to spare. [The journal](../storm-timeline.md) has what did that.
+**Open** for a keyed rule in a storm. After a million keys have fired and recovered, a plain rule answers within 3 s and the keyed one within 15, given cores to spare. [The journal](../storm-timeline.md) has what did that.
 A start still reads the whole log, so its time grows with that. `checks/mass_change.py --keys 1000000 --restart-in-storm` times it, and `an_order_is_answered_before_many_keys_are_restated` holds the sites' part.
+`a_calm_key_is_served_in_time_after_every_coordinator_has_restarted_in_a_storm` is expected to fail: no key is served until every firing one has been cut. No test in CI shows the reading of the log. There was no time to try a fix for either.
 
 ## As it was found
 

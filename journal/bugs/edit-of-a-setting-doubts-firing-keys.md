@@ -1,8 +1,9 @@
 # An edit of a setting put thousands of firing keys in doubt for a moment
 
-**Fixed.** An edit that changes the beat is stored just after the next old beat has been judged. The standing statuses then have about 2.4 s for the first new round, where they had as little as 0.9 s. The edit waits up to 1.5 s for that.
+**Open** for streams that take over 2.4 s to start. An edit that changes the beat is stored just after the next old beat has been judged. The standing statuses then have about 2.4 s for the first new round, where they had as little as 0.9 s. The edit waits up to 1.5 s for that.
 `firing_keys_are_not_doubted_while_the_first_whole_round_of_a_shorter_beat_is_on_its_way` makes the edit at each of the 15 ticks of a beat, with large reports 1.3 s late.
 Streams still start again, so names that take longer than that to send are doubted, as at a takeover. Keeping the streams across a change of beat would end that too, and was not built.
+`firing_keys_are_not_doubted_however_long_the_streams_of_a_shorter_beat_take_to_start` is expected to fail. There was no time to try keeping the streams.
 
 ## Before that
 

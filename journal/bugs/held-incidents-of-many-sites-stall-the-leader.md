@@ -17,4 +17,5 @@ Each row is one run with all 800 sites on six cores.
 
 **What is left to try.** Most absent sites have no sums of a given key. Listing each key's stand-ins once for a round would make its cost follow those, and not the fleet.
 
-**Test.** `a_storms_round_that_lacks_most_sites_is_not_judged_to_its_end_once_they_are_back`. None shows the lateness that is left, which is processor time.
+**Test.** `a_storms_round_that_lacks_most_sites_is_not_judged_to_its_end_once_they_are_back`.
+`a_key_costs_nothing_for_the_absent_sites_that_never_had_it` counts the work that a step is charged, and is expected to fail. There was no time for that list, which a dozen passes of the incident machine would have to follow.

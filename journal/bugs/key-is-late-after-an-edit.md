@@ -1,6 +1,7 @@
 # A key can be late just after another rule is edited
 
-**Fixed.** One of its three cases is traced, and fixed since [the ledger](../ledger.md) also for megabytes of names. The other two were seen only while an edit restated every rule, and were never reproduced. A test shows that an edit now adds no delay in either.
+**Open** for a very large order that is lost. One of its three cases is traced, and fixed since [the ledger](../ledger.md) also for megabytes of names. The other two were seen only while an edit restated every rule, and were never reproduced. A test shows that an edit now adds no delay in either.
+`keys_fire_in_time_although_a_very_large_order_leaves_on_a_link_that_has_just_died` is expected to fail. There was no time to try more.
 
 Found by the outside check in `checks/`.
 

@@ -59,3 +59,5 @@ Both are new mechanisms. Until then, coordinators that are close to each other, 
 
 [The mirror](../mirror.md) removes the second cause. With busy keys at 100 simulated sites, 20 of 66 changes were late without it and none with it.
 The first cause stands: each step of a round waits for a lost packet. With it, one of six runs at 800 sites, seed 3, was still 0.07 s late. The run on real processes has not been repeated.
+
+There has been no time for that run. [Lateness under loss](large-fleets-are-late-under-loss.md) has the tests of what is left.

@@ -1,8 +1,9 @@
 # A change is late if the leader loses a store that is slow
 
-**Fixed.** While a write waits for a slow store, the coordinator asks every member for the list of members, which etcd answers from memory. If none answers within 250 ms, the store's delay counts as 0,
+**Open** for a leader that still reaches a member with no quorum. While a write waits for a slow store, the coordinator asks every member for the list of members, which etcd answers from memory. If none answers within 250 ms, the store's delay counts as 0,
 and the leader falls silent as soon as it would under a quick store. A stale read was not used, since we expect it to wait for etcd's sync too. `a_leader_that_loses_a_slow_store_falls_silent_in_time` now shows that in the client of etcd.
 A leader that reaches only its own member, which has lost its quorum, still waits the longer time. The trial below was not run again.
+`a_member_that_has_lost_its_quorum_is_not_taken_for_a_slow_store` is expected to fail. Asking for a majority of answers was weighed and not built: a leader that reaches only one member of a slow but sound cluster would then resign at every commit. There was no time to try etcd's `hasleader` header.
 
 ## As it was found
 

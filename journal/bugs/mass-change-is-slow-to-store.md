@@ -30,3 +30,5 @@ A lower `max_groups` on such a rule bounds how many keys can change at once.
 
 **The tests.** `a_rule_whose_changes_take_many_commits_fires_in_time` is expected to fail. It shows the queue, with fewer keys and a slower store.
 Real processes show it with `python3 checks/silent_flood.py NEW_FOLDER --rule silent`, which is expected to fail on a few cores, and runs only on request.
+
+There has been no time to try overlapping two rounds.

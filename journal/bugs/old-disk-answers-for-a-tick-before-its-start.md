@@ -14,3 +14,7 @@ A void cut is never stored, and ends nothing.
 
 **Test.** `an_old_disk_does_not_answer_for_a_tick_at_which_its_log_had_other_batches` stores the untrue cut without the fix. None of 1,152 variations of it ended an incident, so that half was not reproduced.
 By reading, it takes last sums of the same tick or a later one: `Monitor::judge` then takes the cut to be from before the loss, and lets nothing stand in.
+
+A tester of the core also saw such cuts at f9bd6531, three of them with wrong values.
+
+**What stays.** From its start until its log is renamed, the copy still answers under the old id. Those cuts are partial, say `lost_input`, and are true of the batches that the copy has.

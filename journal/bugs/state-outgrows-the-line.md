@@ -100,3 +100,5 @@ Guessing from the size of the announced update was not built, since a wrong gues
 
 It has a price on a fast line: twelve sites that are 100 ms away take 600 ms for 7 kB each, in place of 330. So it is done only until a term's line has gone 3 s without being slow, for under 24 sites, and for no more bytes than could be in time on a narrow line.
 Letting a stream's last bytes go with the grant before, to save their round trip, was worse: of 50 variations 22 were late in place of 15, by 30 s in all in place of 6.
+
+There has been no time to try pacing by the line, or sharing ids between rules.

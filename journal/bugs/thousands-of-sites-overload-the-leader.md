@@ -1,7 +1,8 @@
 # Thousands of sites overload the simulated leader
 
-**Fixed**, in that overload no longer feeds itself. [The journal](../overload.md) has the causes, the figures and the test. Both fleets hold at the 50 µs a message that the real leader takes.
+**Open** for a slow leader, although overload no longer feeds itself. [The journal](../overload.md) has the causes, the figures and the test. Both fleets hold at the 50 µs a message that the real leader takes.
 At the simulator's 120 µs the first is still 2 s late, and the second has more to say than the leader can ever read, which the checker calls wrong.
+`a_fleet_whose_answers_take_the_leader_longer_than_a_beat_is_judged_in_time` is expected to fail. A cut takes a message from every site, so only a tier that adds up answers could mend that, and there was no time for one.
 
 **How it shows.** These are three runs each of `safezone-lab bench-failovers --seed 102 --runs 3`, with 1% of the sites unreachable, on a build that had [a patch for quicker takeovers](../mirror.md#a-quicker-takeover).
 

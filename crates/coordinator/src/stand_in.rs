@@ -188,6 +188,15 @@ mod tests {
         }
     }
 
+    /// See journal/bugs/failovers-that-take-over-3-s.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "no standby can take over in time")]
+    async fn a_stuck_leader_is_given_up_within_the_deadline_of_an_alert() {
+        let last_ms = beats_ms(8_000, true).await.pop().unwrap();
+        let promise_ms = safezone_protocol::timing::PROMISE_MS;
+        assert!(last_ms < u128::from(promise_ms - TAKEOVER_MS), "no standby can take over in time");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn nobody_speaks_for_a_leader_that_chooses_silence_or_for_a_standby() {
         assert_eq!((beats_ms(10, true).await, beats_ms(800, false).await), (vec![], vec![]));

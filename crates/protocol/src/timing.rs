@@ -185,6 +185,16 @@ mod tests {
         }
     }
 
+    /// See journal/bugs/large-fleets-are-late-under-loss.md.
+    #[test]
+    #[should_panic(expected = "no time for a lost packet")]
+    fn the_worst_case_leaves_the_time_for_tcp_to_send_one_packet_again() {
+        for apart_ms in [1, 25, 50, 80, 120] {
+            let spare_ms = Schedule::new(10_000, Distance::of(apart_ms)).spare_ms();
+            assert!(spare_ms >= 200, "no time for a lost packet at {apart_ms} ms");
+        }
+    }
+
     #[test]
     fn the_beat_shortens_with_distance_and_the_heartbeat_does_not() {
         let schedules = [1, 25, 30, 70, 120, 150].map(|ms| Schedule::new(10_000, Distance::of(ms)));

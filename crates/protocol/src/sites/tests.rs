@@ -470,15 +470,14 @@ fn the_gaps_in_a_late_report_count_and_those_in_an_overtaken_one_do_not() {
 
 /// All messages share one queue, which carries six a second for each site, and stands still for the first 15 s. A probe on every
 /// route and its answers are six messages.
-#[test]
-fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
+fn after_a_full_queue(until_ms: u64) -> SiteTracker {
     const SITES: u32 = 500;
     let mut coordinator = Coordinator::new();
     coordinator.stored.fleet = Arc::new(Fleet::of((0..SITES).map(|site| format!("site-{site}"))));
     coordinator.take_over(0);
     let (mut queue, mut free_ms) =
         (std::collections::VecDeque::from_iter((0..SITES).map(|site| (0, 0, SiteId(site)))), 15_000);
-    for ms in (0..45_000).step_by(10) {
+    for ms in (0..until_ms).step_by(10) {
         while let Some((_, sent_ms, site)) = queue.pop_front_if(|(due_ms, ..)| *due_ms <= ms) {
             let (report, arrival) =
                 (coordinator.report(sent_ms, process(1, 0, 0), 0), coordinator.arrival(sent_ms));
@@ -497,9 +496,23 @@ fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
             queue.push_back((free_ms, ms, site));
         }
     }
-    assert_eq!(
-        coordinator.tracker.members().filter(|site| !coordinator.tracker.is_present(*site)).count(),
-        0
+    coordinator.tracker
+}
+
+#[test]
+fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
+    let tracker = after_a_full_queue(45_000);
+    assert_eq!(tracker.members().filter(|site| !tracker.is_present(*site)).count(), 0);
+}
+
+/// See journal/bugs/overload-feeds-itself.md.
+#[test]
+#[should_panic(expected = "probes are still slowed")]
+fn probes_take_every_route_within_a_lease_of_a_full_queue_moving_again() {
+    let tracker = after_a_full_queue(25_000);
+    assert!(
+        tracker.members().all(|site| tracker.needs_every_route(at(25_000), site)),
+        "probes are still slowed"
     );
 }
 

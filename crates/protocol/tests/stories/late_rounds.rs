@@ -288,6 +288,21 @@ fn a_slow_rule_is_served_while_the_keys_of_a_storm_are_being_cut() {
     assert!(progress(&mut stage).is_served, "no status");
 }
 
+/// See journal/bugs/keyed-rules-fall-behind-at-the-target.md.
+#[test]
+#[should_panic(expected = "no status")]
+fn a_key_that_goes_on_firing_is_served_while_the_keys_of_a_storm_are_being_cut() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '30s'")).without_policy();
+    stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
+    stage.set(0, "bolt", [1_000, 900]);
+    stage.run_to(55.0);
+    assert_eq!(stage.answer_for("bolt"), Some("FIRING"));
+    stage.set(0, "acme", [1_000, 900]);
+    (0..3).for_each(|site| stage.set(site, "c0", [90, 90]));
+    crawl_until(&mut stage, 3_000, 70.0);
+    assert!(progress(&mut stage).is_served, "no status");
+}
+
 /// Lets the leader crawl or run until then, and gives the last time at which it served a key with this status.
 fn last_served_as(stage: &mut Stage, status: &str, step_ms: u64, seconds: f64) -> f64 {
     let mut last = 0.0;

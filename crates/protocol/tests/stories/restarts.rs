@@ -112,3 +112,20 @@ fn a_slow_rule_is_checked_only_through_a_tick_at_which_it_is_judged() {
         assert_eq!(checked.0 % 90, 0);
     }
 }
+
+/// Each of 300 keys stands for thousands. See journal/bugs/cold-start-with-a-long-history-is-late.md.
+#[test]
+#[should_panic(expected = "a calm key waits for the storm")]
+fn a_calm_key_is_served_in_time_after_every_coordinator_has_restarted_in_a_storm() {
+    let [few, many] = [3, 300].map(|keys| {
+        let mut stage = Stage::keyed(1, ERRORS);
+        (0..keys).for_each(|nth| stage.set(0, &format!("c{nth}"), [1_000, 900]));
+        stage.run(5_000);
+        stage.restore(stage.back_up());
+        stage.set_bounds(safezone_protocol::Bounds { slice: 1, ..Default::default() });
+        stage.run(3_000);
+        stage.answer_for("acme")
+    });
+    assert_eq!(few, Some("SAFE"));
+    assert_eq!(many, Some("SAFE"), "a calm key waits for the storm");
+}

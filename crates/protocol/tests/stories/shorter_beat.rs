@@ -36,3 +36,10 @@ fn firing_keys_are_not_doubted_while_the_first_whole_round_of_a_shorter_beat_is_
         assert!(!is_doubted("30ms", edit_at_s, 1_300, 0), "an edit at {edit_at_s} s doubts the firing keys");
     }
 }
+
+#[test]
+#[should_panic(expected = "the firing keys are doubted")]
+fn firing_keys_are_not_doubted_however_long_the_streams_of_a_shorter_beat_take_to_start() {
+    assert!(!is_doubted("1ms", 10.1, 2_600, 0), "the slow reports are enough");
+    assert!(!is_doubted("30ms", 10.1, 2_600, 0), "the firing keys are doubted");
+}

@@ -171,6 +171,25 @@ fn keys_fire_in_time_whenever_the_leader_is_cut_off_from_the_sites() {
     }
 }
 
+/// See journal/bugs/key-is-late-after-an-edit.md.
+#[test]
+#[should_panic(expected = "a lost order makes them late")]
+fn keys_fire_in_time_although_a_very_large_order_leaves_on_a_link_that_has_just_died() {
+    let failing = || {
+        let mut stage = Stage::keyed(3, ERRORS);
+        stage.run_to(16.6);
+        (0..60_000).for_each(|nth| stage.set(0, &format!("c{nth}"), [1_000, 900]));
+        stage
+    };
+    let (mut whole, mut cut) = (failing(), failing());
+    let sent_ms = (0..3_000).step_by(10).find(|_| (whole.run(10), whole.longest_order > 48 << 10).1);
+    cut.run(sent_ms.expect("no order is large"));
+    cut.cut_off.extend((0..3).map(|site| (site, 0)));
+    let [whole, cut] = [whole, cut].map(|mut stage| (stage.run_to(19.7), stage.has_paged()).1);
+    assert!(whole, "they are late in any case");
+    assert!(cut, "a lost order makes them late");
+}
+
 /// The store is slow, as while it elects, so both standbys stand. Each site has 30 kB of names to state to each.
 #[test]
 fn a_candidate_that_has_lost_does_not_relay_the_keys_that_it_asked_for() {

@@ -163,3 +163,22 @@ fn a_site_that_leaves_costs_nothing_for_the_calm_keys_that_it_never_had() {
     let (few, many) = (stored_bytes(10), stored_bytes(2_000));
     assert!(many <= few, "{many} bytes, against {few}");
 }
+
+/// See journal/bugs/held-incidents-of-many-sites-stall-the-leader.md.
+#[test]
+#[should_panic(expected = "each key costs by the fleet")]
+fn a_key_costs_nothing_for_the_absent_sites_that_never_had_it() {
+    let [few, many] = [1, 680].map(|absent| {
+        let mut stage = Stage::keyed(1, crate::floods::ERRORS);
+        stage.run(5_000);
+        let added = safezone_protocol::store::Fleet::of((0..absent).map(|nth| format!("absent-{nth}")));
+        stage.cut_off.extend((3..3 + absent).map(|site| (site, 0)));
+        stage.edit_fleet(|fleet| fleet.sites.extend(added.sites));
+        stage.run(15_000);
+        set_errors(&mut stage, 500, 200);
+        stage.run(3_000);
+        assert_eq!(stage.stored_alerts(), 500);
+        stage.first().0.work().looks
+    });
+    assert!(many < 2 * few, "each key costs by the fleet: {many} looks, against {few}");
+}

@@ -153,6 +153,18 @@ async fn the_store_is_in_reach_while_any_member_runs_even_without_a_quorum() {
     assert!(!etcd.is_in_reach().await);
 }
 
+/// See journal/bugs/leader-loses-a-slow-store.md.
+#[tokio::test]
+#[should_panic(expected = "the store passes for slow")]
+async fn a_member_that_has_lost_its_quorum_is_not_taken_for_a_slow_store() {
+    let mut cluster = lay_out();
+    start(&mut cluster).await;
+    let etcd = Etcd::new(&cluster.urls(Role::Etcd), "test/", &safezone_net::Security::default()).unwrap();
+    (0..2).for_each(|member| cluster[Node::Etcd(member)].kill());
+    let reached = timeout(SOON, async { while !etcd.is_in_reach().await {} }).await;
+    assert!(reached.is_err(), "the store passes for slow");
+}
+
 #[tokio::test]
 async fn a_reader_notices_an_election_in_etcd_however_unchanged_the_head() {
     let (mut cluster, mut leader, standby) = two_replicas().await;
