@@ -12,4 +12,4 @@
 
 **Cost.** FIRING can come up to `for` before its page.
 
-**A sibling.** With `crash-loop-on-maintenance-withholds-a-slow-page`, the same tester saw a slow rule's page withheld for 100 s, since each look found the site away. Its return now brings a cut for a withheld page, as for a held one. That has no test of its own.
+**A sibling.** With `crash-loop-on-maintenance-withholds-a-slow-page`, the same tester saw a slow rule's page withheld for 100 s, since each look found the site away. Its return now brings a cut for a withheld page, as for a held one. That script then passed at all nine phases, but the fix has no test of its own.

@@ -14,3 +14,5 @@ A floor is only a lower bound, so the last two look just like a real failure at 
 That was not built. Both plans are expected to fail.
 
 Each plan stands for several seeds, which were sorted by their faults and not traced: 6300401046, 6300401097 and 6300403016 for the first; 6300402028 and 6300403022 for the second; and 6300403060, 6300403069 and 6300400007 for the open ones. Seeds 6300420049 and 6300420081 were not sorted.
+
+**The rate has hardly fallen.** After those fixes 4 of 150 fresh seeds failed, as they had before them. Seeds 9500051 and 9500142 open a key's page. In 9500145 and in the plan `9500108-still`, which is expected to fail, a kept page ends when its site leaves on maintenance again within seconds of its return. None of the four is traced.
