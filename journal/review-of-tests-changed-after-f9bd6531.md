@@ -1,6 +1,6 @@
 # A check of the tests that changed after f9bd6531
 
-A model that wrote none of these changes read each existing test, plan, judge and guarantee that changed between f9bd6531 and dc1a5dab.
+A model that wrote none of these changes read each existing test, plan, judge and guarantee that changed between f9bd6531 and 1d86d55d.
 The verdicts come from reading, and no test was run. "The promises" are those of ff81bee6.
 No existing plan has another seed or workload, or fewer timings, and no planted bug is gone.
 
@@ -18,7 +18,7 @@ No existing plan has another seed or workload, or fewer timings, and no planted 
 |---|---|
 | `checks/excused.py` stops a parted page's deadline between `recover_at` and the limit | Demanded. Nothing may fire or recover there. An excused site's true records must still have parted the page |
 | `findings.rs` allows that a held alert has recovered without a site on maintenance | Demanded, since statuses leave that site out. It needs the leave on record, and the whole `keep_firing_for`. A new test takes the leave away |
-| `findings.rs` no longer takes a blind spell for the recovery of an alert that fired with no page | Demanded, since a blind rule goes on firing. The checker now accepts either, so it would miss a skipped `for` there. No test falsifies this case |
+| `findings.rs` no longer takes a blind spell for the recovery of an alert that fired with no page | Demanded, since a blind rule goes on firing. The checker now accepts either, so it would miss a skipped `for` there. No new test falsifies this case |
 | `pages.rs` finds the leave behind a kept page anywhere since the last UNCERTAIN change | Demanded. A page stays open while a site at fault is unseen. It must now also resolve in time |
 | Two tests in `http/decoders.rs`, and `an_old_record_counts_for_a_long_window_...`, make their old records over six minutes old | Demanded. Timeouts must count, and only a `max_age` promises that records are late. The old demand is now an expected failure, `a_backlog_of_a_few_minutes_is_late_...` |
 | The guarantees: a page's own wait does not run while only an excused site's absence takes the value across | Demanded. Such a page was early |
@@ -37,4 +37,4 @@ No existing plan has another seed or workload, or fewer timings, and no planted 
 | `a_restarted_site_waits_for_the_same_sources` expects a gap while a source is overdue | Stricter about SAFE. The source is down at the same tick |
 | `a_new_scraper_replaces_only_a_stopped_one_...` lets another host's scraper take a stopped one's place | As strict, with one answer reversed. The promises demand neither. It is safe only if the address names one exporter on both hosts. New cases keep dead scrapers and loopback apart |
 | The test of the only site with a wrong clock has four cases for two | Stricter |
-| The pager's random tests and the simulator's stories share their bodies with new ones | As strict. The old seeds draw as before |
+| The pager's random tests, the simulator's stories and the test of probes in a full queue share their bodies with new ones | As strict. The old seeds draw as before |
