@@ -12,4 +12,7 @@ After a pause of 6 s, its rules said `source_down` for a second, and a ticket op
 **Tests.** `a_paused_site_pages_nobody_before_its_shippers_have_caught_up`, `a_paused_site_resolves_no_page_before_its_shippers_have_caught_up` and `a_site_that_wakes_lacks_a_sources_input_and_does_not_take_it_for_down`.
 Eight pauses of real sites then gave no `source_down`. The first tester's script was not run again.
 
+**What failed.** At first every pause was left out, so a site that kept stalling was SAFE over a dead `tail`. A tester of the fixes showed that with `stalling-site-is-safe-over-a-dead-tail`.
+Now only the first of each silence is: `a_site_that_keeps_stalling_still_misses_a_dead_source`.
+
 **Cost.** The leader cannot tell a pause from a cut link. So a true change that a returning site brings by its smaller sums is up to a second later.

@@ -102,6 +102,9 @@ struct Source {
     /// After this tick the site lacks its input, even if it is the site that has been away.
     #[serde(skip)]
     due: Tick,
+    /// Whether a pause of the site has been left out of its present silence.
+    #[serde(skip)]
+    is_excused: bool,
     patience_ticks: u64,
     /// A hash of each word of [`Notice::reads`].
     #[serde(default)]
@@ -216,6 +219,7 @@ impl Sources {
             state: notice.state,
             covered: down_since.or(since).filter(|_| !is_up).unwrap_or(tick),
             heard: Some(tick),
+            is_excused: false,
             due: tick + notice.patience_ms() / TICK_MS,
             patience_ticks: notice.patience_ms() / TICK_MS,
             reads: known.filter(|_| reads.is_empty()).map_or(reads, |it| it.reads.clone()),
@@ -233,10 +237,11 @@ impl Sources {
         (was_away && away.from < oldest).then(|| gap(away.from, oldest))
     }
 
-    /// The site has stood still for so many ticks, which count toward no source's silence.
+    /// The site has stood still for so many ticks. Only one such pause is left out of a source's silence, or a site that
+    /// keeps stalling would never miss it.
     pub fn note_pause(&mut self, ticks: u64) {
-        for heard in self.by_name.values_mut().filter_map(|it| it.heard.as_mut()) {
-            *heard = *heard + ticks;
+        for source in self.by_name.values_mut().filter(|it| !it.is_excused) {
+            (source.heard, source.is_excused) = (source.heard.map(|heard| heard + ticks), true);
         }
     }
 
@@ -294,6 +299,13 @@ mod tests {
         assert!(sources.retire(Tick(1_000_000), "a", &mut ended));
         assert_eq!(gap_at(&mut sources, 1_000_001), None);
         assert_eq!(ended, Gaps::from_iter([gap(Tick(100), Tick(1_000_000))]));
+    }
+
+    #[test]
+    fn a_site_that_keeps_stalling_still_misses_a_dead_source() {
+        let mut sources = up_at(100);
+        (0..4).for_each(|_| sources.note_pause(12));
+        assert_eq!(gap_at(&mut sources, 148), Some((100, true)));
     }
 
     #[test]

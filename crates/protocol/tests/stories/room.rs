@@ -234,6 +234,18 @@ fn a_customer_does_not_page_for_the_records_that_a_full_site_has_turned_away() {
     }
 }
 
+/// The full site has dropped a record of it, and so does not count it for a window.
+#[test]
+fn a_failure_that_no_few_records_could_explain_pages_without_the_full_site() {
+    for (failures, deadline_ms) in [(5_000, 3_000), (100, 13_000)] {
+        let mut stage = settled(1, ERRORS);
+        (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"new")]));
+        stage.set(0, "new", [failures; 2]);
+        stage.run(deadline_ms);
+        assert_eq!(crate::incidents::pages(&stage).len(), 1, "with {failures} failures");
+    }
+}
+
 /// A key fails only as it finds room, so it has all of its `for` ahead of it, and SAFE is the true answer.
 fn assert_safe_once_it_has_room(make_room: impl Fn(&mut Stage, &str)) {
     let rule = format!("{ERRORS}for = '2m'\nwindow = '10s'\nmax_groups = 10");
