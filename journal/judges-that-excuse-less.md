@@ -37,7 +37,8 @@ The check of owed pages had a second excuse for refusals, which filled any formu
 A first try counted records without keys only at their own site. The plan `new-site-ends-blindness` then failed, and the product was right: when no record has a key, a silent customer's may be among them at any site.
 A second try took a gap's earlier sums only from around its start. Seed 137 then failed, since a window with an offset meets the gap that much later.
 
-The checker accepts two things that it did not, since the guarantees treat a site on maintenance like a missing one. FIRING may precede its page by the page's own `for`, and a status's `for` may count that site's last sums.
+The checker accepts two things that it did not, both only beside a site on maintenance. FIRING may precede its page by the page's own `for`, and a status's `for` may count that site's records in the window.
+A review found the first form of each too wide: one also held after refusals and restarts, and the other counted last sums that had left the window.
 It still allows a second `for` after refused records, which the guarantees no longer do. It also counts records without keys whether or not their field is required.
 
 ## Sampling

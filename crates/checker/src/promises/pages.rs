@@ -1,7 +1,7 @@
 //! Pages follow statuses: on-call is told what the clients are. [`super::incidents`] judges pages by the truth itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use safezone_coordinator::json::{IncidentState, Phase, ReasonCode, State};
 use safezone_protocol::{TICK_MS, Tick};
@@ -58,7 +58,7 @@ pub fn check(
 
     let (mut open, mut pages) = (Open::default(), pages.iter().peekable());
     let causes = Causes { case, timeline, alert };
-    // A page's wait runs from when the value is across both with and without the input that no status counts.
+    // A page's wait runs from when the value is across both with and without a site on maintenance.
     let wait_ticks = case.oracle.rule.for_ms.div_ceil(TICK_MS);
     let wait_ticks = if wait_ticks > 0 { wait_ticks + case.longest_look_ticks() } else { 0 };
     // The ticks at which its page may have parted from its status, if it has not followed since.
@@ -73,11 +73,11 @@ pub fn check(
         // Changes that are stored together are paged together, under the epoch of the last.
         was_paged |= pages.peek().is_some_and(|page| page.is_firing && page.at_ms <= seen.at_ms + TICK_MS);
         let cut = status.cut_tick.unwrap_or(Tick::at(status.changed_at_unix_ms).0);
-        let begins =
-            |parted, ticks: RangeInclusive<u64>| ticks.rev().find(|it| causes.may_begin(parted, *it));
         withheld_at = match open.0.is_empty() && status.status != State::Safe {
             true if fires(status) => {
-                begins(Parted::Withheld, cut.saturating_sub(wait_ticks)..=cut).max(withheld_at)
+                let counts = |tick: &u64| *tick == cut || timeline.guesses.excused(*tick).next().is_some();
+                let mut ticks = (cut.saturating_sub(wait_ticks)..=cut).filter(counts);
+                ticks.rfind(|it| causes.may_begin(Parted::Withheld, *it)).max(withheld_at)
             }
             true => withheld_at,
             false => None,
@@ -85,7 +85,9 @@ pub fn check(
         // An alert that is UNCERTAIN may recover, and have its page kept, with no new epoch.
         let since = last_cut.take().unwrap_or(cut).min(cut);
         let is_held = status.incident.as_ref().is_some_and(|it| it.phase == Phase::Held);
-        kept_at = is_held.then(|| begins(Parted::Kept, since..=cut).or(kept_at)).flatten();
+        kept_at = is_held
+            .then(|| (since..=cut).rfind(|it| causes.may_begin(Parted::Kept, *it)).or(kept_at))
+            .flatten();
         last_cut = (is_held && status.status == State::Uncertain).then_some(cut);
         // While the store is down no poll is answered, and a rollback can take a change back before anyone has paged it.
         let later = &case.sightings[case.sightings.partition_point(|it| it.at_ms <= seen.at_ms)..];

@@ -21,6 +21,15 @@ impl Guesses<'_> {
         sites.filter(move |site| self.may_be_excused(*site, tick))
     }
 
+    /// Whether some site has only just left on maintenance, and the value may be across with its true records.
+    pub fn is_across_with_excused(&self, alert: &Alert, tick: u64) -> bool {
+        let excused = BTreeSet::from_iter(self.excused(tick));
+        !excused.is_empty()
+            && self
+                .sums_without(&(&self.outsiders(tick) - &excused), alert, tick)
+                .is_none_or(|sums| Lean::Across.fits(Side::of_key(self.case.oracle, alert.key, tick, &sums)))
+    }
+
     /// Whether a site may have left on maintenance in the two minutes before a tick, and may not be back yet.
     fn may_be_excused(&self, site: usize, tick: u64) -> bool {
         let (case, at_ms) = (self.case, tick * TICK_MS);
