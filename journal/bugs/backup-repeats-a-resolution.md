@@ -16,5 +16,6 @@ The webhook got the old resolution during the new incident, and was paged again 
 **What it cost.** If the store was no backup, a receiver that had not yet been told of an incident's end hears two firings with no resolution between them. It holds the alert open, which is right.
 
 **What is left.** The firing page from the backup is still repeated, with its old `id`, and so is a resolution once its alert is SAFE. They cannot be told from pages that were never delivered, and dropping them would lose those.
+`the_pages_that_wait_in_a_backup_come_once` is expected to fail.
 
 **Review.** As first written, it [let the resolution go while the rule was UNCERTAIN](backup-resolves-while-uncertain.md), and [dropped resolutions after a mere restart](restart-drops-a-waiting-resolution.md). Both are fixed.

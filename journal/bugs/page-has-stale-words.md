@@ -13,3 +13,4 @@
 **Cost.** None.
 
 Each was seen once, and the causes are from reading. A group that has no change when one of several missing sites returns still names that site until its next change.
+There was no time to try a fix for that. `a_groups_page_stops_naming_one_of_two_missing_sites_once_that_is_back` is expected to fail.

@@ -21,6 +21,7 @@ On the same four cores, the slowest page of the case above took 9.4 s before, an
 During a flood Alertmanager gets about one more request a second. Tickets are looked for only once the crowded rules have been taken over.
 
 **What is left.** No page leaves before a checkpoint is saved if the store has gone backward, the receivers have changed, or an earlier release led last. In a flood, that takes as long as it did.
+There was no time to try a fix. `another_rule_pages_after_a_restore_before_a_flood_has_been_saved_again` is expected to fail.
 
 **The test.** `a_new_leader_pages_for_other_rules_before_it_has_taken_over_a_flood`, `a_new_leader_pages_for_another_rule_while_it_waits_for_a_floods_checkpoint` and `another_rules_alert_reaches_alertmanager_while_a_flood_is_being_ranked`.
 `python3 checks/flood_failovers.py NEW_FOLDER` is the whole case.

@@ -798,6 +798,19 @@ async fn a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_after_20_s() {
     assert!(began.elapsed() >= Duration::from_secs(20));
 }
 
+/// See journal/bugs/leader-whose-posts-fail-is-replaced-late.md.
+#[tokio::test]
+#[should_panic(expected = "it still leads when its page is due")]
+async fn a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_in_time() {
+    let (store, paging_at) =
+        (Arc::new(Store::default()), |url| NotifyArgs { webhook: vec![url], ..NotifyArgs::default() });
+    store.flip();
+    store.elect(&paging_at(failing_posts(StatusCode::BAD_GATEWAY).await));
+    store.start(Term(0), &paging_at(Receiver::start().await.url));
+    let gave_way = timeout(Duration::from_secs(3), store.gave_way.notified()).await;
+    gave_way.expect("it still leads when its page is due");
+}
+
 #[tokio::test]
 async fn pages_go_on_while_a_flood_keeps_the_read_lease_lapsed() {
     let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);

@@ -555,3 +555,16 @@ fn a_higher_limit_does_not_end_an_incident_on_a_cut_from_before_the_edit() {
         assert_eq!(told(&stage), ["firing"], "{step}");
     }
 }
+
+/// See journal/bugs/page-has-stale-words.md.
+#[test]
+#[should_panic(expected = "its page names a site that is back")]
+fn a_groups_page_stops_naming_one_of_two_missing_sites_once_that_is_back() {
+    let mut stage = paged_beside_a_missing_site(&configs("")[2]);
+    stage.cut_off.insert((0, 0));
+    stage.run(15_000);
+    bring_back(&mut stage, 2);
+    stage.run(15_000);
+    let cut = &last_of_incident(&stage).status.decision().unwrap().cut;
+    assert!(cut.covers(SiteId(2)), "its page names a site that is back");
+}

@@ -145,3 +145,44 @@ fn after_a_cold_start_a_page_is_repeated_once_under_its_own_id_although_the_firs
     (0..2).for_each(|_| restate_first_key(&mut world));
     assert_eq!((world.heard.len(), news_of_first_key(&world)), (301, vec![true]));
 }
+
+/// See journal/bugs/lost-store-strands-webhook-pages.md.
+#[test]
+#[should_panic(expected = "its page stays open")]
+fn a_page_whose_store_is_lost_is_resolved_at_a_webhook_with_no_alertmanager() {
+    let mut world = World::new(Bounds::default());
+    world.commit("plain", 0);
+    world.settle();
+    world.commit("plain", 0);
+    world.start_cold(Default::default(), true);
+    world.settle();
+    assert!(world.heard_of("plain") != [true], "its page stays open");
+}
+
+/// See journal/bugs/backup-repeats-a-resolution.md.
+#[test]
+#[should_panic(expected = "the backup's pages come again")]
+fn the_pages_that_wait_in_a_backup_come_once() {
+    let mut world = World::new(Bounds::default());
+    (0..2).for_each(|_| world.turn("plain", 0..1));
+    world.land(world.checkpoint());
+    let backup = world.store.clone();
+    world.settle();
+    world.start_cold(backup, true);
+    world.settle();
+    assert!(world.heard_of("plain").len() <= 2, "the backup's pages come again");
+}
+
+/// See journal/bugs/pages-are-late-in-a-flood.md.
+#[test]
+#[should_panic(expected = "it waits for the flood's checkpoint")]
+fn another_rule_pages_after_a_restore_before_a_flood_has_been_saved_again() {
+    let mut world = World::new(Bounds::default());
+    world.commit_together("keyed", 0..2500);
+    world.catch_up();
+    world.land(world.checkpoint());
+    world.restore(world.store.clone());
+    world.turn("plain", 0..1);
+    world.recent().into_iter().for_each(|it| world.land(it));
+    assert!(world.deliver(|_| Answer::Takes), "it waits for the flood's checkpoint");
+}
