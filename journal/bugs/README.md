@@ -25,7 +25,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
-- [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
 - [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
 - [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
@@ -350,6 +349,7 @@ Where a fix left a case open, the known issues list that too.
 - [The 257th edit of a store that was behind acted as `store confirm`](many-edits-confirm-a-lost-store.md)
 - [While tens of thousands of one rule's keys change at once, no rule has a status](mass-change-holds-up-other-rules.md)
 - [After a mass recovery, tens of thousands of pages stayed open](mass-recovery-stays-open.md)
+- [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
 - [Mending a renamed field resolves the page](mending-a-rename-resolves-the-page.md)
 - [`/metrics` repeated series during a switch](metrics-repeat-series-during-a-switch.md)
 - [A missing site closed a rule's ticket as over](missing-site-closes-rules-ticket.md)
@@ -579,6 +579,7 @@ Where a fix left a case open, the known issues list that too.
 - [A dead `tail` left its rules SAFE](stopped-tail-leaves-a-rule-safe.md)
 - [`tail` sent a rotated file again that was masked while it was stopped](stopped-tail-resends-masked-rotation.md)
 - [`store confirm` resolves the page of a missing site](store-confirm-resolves-a-missing-sites-page.md)
+- [`store confirm` resolves the page of a failure that never stopped](store-confirm-resolves-live-pages.md)
 - [`store save` saved a store that was behind](store-save-saves-a-store-that-is-behind.md)
 - [Stored sums cleared a culprit that was lost before a takeover](stored-sums-clear-a-lost-culprit.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](storm-at-a-takeover-overfills-a-query.md)

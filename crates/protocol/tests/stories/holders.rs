@@ -1,10 +1,10 @@
 //! Only a site that is seen to fail resumes a held incident, and every site that fails holds one.
 
-use safezone_protocol::Phase;
+use safezone_protocol::{Caveat, Phase};
 
 use crate::groups::{FAILING, HEALTHY};
 use crate::incidents::{
-    assert_held_by, bring_back, last_of_incident, lose_with_the_leader, set_failing, told,
+    assert_held_by, bring_back, last_of_incident, lose_with_the_leader, refusal, set_failing, told,
 };
 use crate::pages::configs;
 use crate::stage::Stage;
@@ -162,4 +162,40 @@ fn confirming_a_store_resolves_no_page_of_a_missing_site() {
         stage.run(5_000);
         assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
     }
+}
+
+/// Site 1 fails throughout. A backup that has its incident is put back after `meanwhile`, and is confirmed.
+fn assert_confirming_ends_nothing(options: &str, meanwhile: impl Fn(&mut Stage, &str)) {
+    for config in configs(options) {
+        let mut stage = calm(&config);
+        set_failing(&mut stage, 1, true);
+        stage.run_to(30.0);
+        let backup = stage.back_up();
+        meanwhile(&mut stage, &config);
+        stage.run_to(33.0);
+        stage.restore(stage.back_up());
+        stage.run_to(38.0);
+        stage.restore(backup);
+        stage.run_to(46.0);
+        assert_eq!(told(&stage), ["firing"], "before: {config}");
+        let (leader, now) = stage.first();
+        leader.confirm_store(now).unwrap();
+        stage.run_to(50.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn confirming_a_store_resolves_no_page_of_a_rule_that_has_yet_to_be_judged() {
+    assert_confirming_ends_nothing("for = '8s'", |stage, config| {
+        stage.apply_rules(&format!("{config}\nwindow = '50s'"))
+    });
+}
+
+#[test]
+fn confirming_a_store_resolves_no_page_of_a_site_that_turns_its_records_away() {
+    assert_confirming_ends_nothing("keep_firing_for = '2s'", |stage, _| {
+        stage.gaps[1] = refusal(Caveat::LateRecords);
+        set_failing(stage, 1, false);
+    });
 }

@@ -62,7 +62,6 @@ fn a_store_is_not_safe_over_replaced_sites_that_dial_before_the_new_ones() {
 
 /// The first case is the control.
 #[test]
-#[should_panic(expected = "the key is SAFE early if the backup lacks its rule")]
 fn a_key_that_keeps_firing_is_not_safe_once_its_lost_rule_is_applied_again() {
     let other = format!("{}{ERRORS}", KEYED_CONFIG.replace("by-customer", "other")).replace("0.1", "0.9");
     let applied = format!("{KEYED_CONFIG}{ERRORS}keep_firing_for = '5m'");

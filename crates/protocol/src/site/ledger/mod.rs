@@ -177,7 +177,12 @@ impl Ledgers {
             let stream = Running { rules: Arc::clone(rules), index: *index, sender, is_paused: false };
             ordered.insert((asker, rule.fingerprint), stream);
         }
-        self.streams.retain(|(other, _), _| *other != asker);
+        // A rule that only a restored store lacks may come back, and its stream is all that is left of the keys that fired.
+        let may_come_back = asker.is_none() && !has_every_edit;
+        self.streams.retain(|(other, _), stream| {
+            stream.is_paused |= *other == asker;
+            *other != asker || may_come_back
+        });
         self.streams.append(&mut ordered);
     }
 
