@@ -12,6 +12,8 @@ No existing plan has another seed or workload, or fewer timings, and no planted 
 | The checker's `pages.rs` looks back a `for` and a look for the cause of a withheld page | Beside an excused site that is demanded, since a page must not be early. But it also gives a second `for` after refused records or a restart, even if they no longer mattered at FIRING's cut | Look back only for an excused site |
 | `sim/invariants.rs` lets a held incident stay under SAFE if one of its sites had leave during it | The leave may be long over, and the site may never have gone. `pages.rs` still catches that. The rest of the change is stricter | Require that the site was away |
 
+The first two have since been put back as this says. That change has not been reviewed.
+
 ## Looser, and rightly so
 
 | What changed | Why |

@@ -7,12 +7,14 @@ After a pause of 6 s, its rules said `source_down` for a second, and a ticket op
 
 **Cause.** Shippers got their second to catch up only after a site's process had started. And a site counted its own pause toward a source's silence.
 
-**Fix.** The leader gives that second to any site that returns with smaller sums. A site leaves its own pause out of a source's silence, and reports [a gap that does not grow](site-restart-pages-before-its-shipper-catches-up.md) until it hears that source.
+**Fix.** The leader gives that second to any site that returns with smaller sums of a total. A site leaves its own pause out of a source's silence, and reports [a gap that does not grow](site-restart-pages-before-its-shipper-catches-up.md) until it hears that source.
 
 **Tests.** `a_paused_site_pages_nobody_before_its_shippers_have_caught_up`, `a_paused_site_resolves_no_page_before_its_shippers_have_caught_up` and `a_site_that_wakes_lacks_a_sources_input_and_does_not_take_it_for_down`.
 Eight pauses of real sites then gave no `source_down`. The first tester's script was not run again.
 
 **What failed.** At first every pause was left out, so a site that kept stalling was SAFE over a dead `tail`. A tester of the fixes showed that with `stalling-site-is-safe-over-a-dead-tail`.
 Now only the first of each silence is: `a_site_that_keeps_stalling_still_misses_a_dead_source`.
+
+At first shares waited too. That made the plan `cut-of-no-site-outlasts-a-return` 31 ms late, and fewer records leave a share as it is.
 
 **Cost.** The leader cannot tell a pause from a cut link. So a true change that a returning site brings by its smaller sums is up to a second later.
