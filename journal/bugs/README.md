@@ -7,6 +7,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
+- [A keyed sum resolves without a dead site's part](keyed-sum-resolves-without-a-dead-sites-part.md)
 - [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [An edit of a setting put thousands of firing keys in doubt for a moment](edit-of-a-setting-doubts-firing-keys.md)
@@ -234,6 +235,7 @@ Where a fix left a case open, the known issues list that too.
 - [A fresh event stream left out groups that fire, just after a takeover](fresh-stream-omits-firing-groups.md)
 - [A site never recovers from a full Btrfs disk](full-btrfs-wedges-site.md)
 - [A full disk and a restart made a site drop its checkpoint](full-disk-and-restart-forget-a-silent-key.md)
+- [A site's full disk pages a low total with a short window](full-disk-pages-a-low-total.md)
 - [A healthy customer paged because a full site had turned its records away](full-site-pages-a-healthy-customer.md)
 - [A key's page resolves when its failures move to a full site](full-site-resolves-page.md)
 - [The fuzz targets do not compile](fuzz-targets-compile.md)
@@ -336,6 +338,7 @@ Where a fix left a case open, the known issues list that too.
 - [After the store lost one edit, no rule fired until an administrator acted](lost-edit-doubts-every-rule.md)
 - [A restore that lacked a label left a page open at a webhook](lost-label-strands-webhook-page.md)
 - [A store that lacked one row silenced every rule with a table](lost-row-silences-every-table.md)
+- [After a lost store, a short absence pages a low total](lost-store-cuts-an-absence-to-a-lease.md)
 - [A lost store forgot to name an accepted loss](lost-store-forgets-to-name-an-accepted-loss.md)
 - [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
 - [A lost store whose `--config` has no rules opened no ticket](lost-store-with-no-rules-opens-no-ticket.md)

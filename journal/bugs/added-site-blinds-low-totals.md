@@ -6,7 +6,7 @@
 
 **Cause.** A member that had never run got the two minutes of a site with an unknown share.
 
-**Fix.** It gets a lease, unless the leader has no earlier sums of any site.
+**Fix.** It gets a lease, if [the leader saw it added](lost-store-cuts-an-absence-to-a-lease.md).
 
 **Test.** `a_member_that_has_never_run_puts_off_a_low_total_for_only_a_lease`.
 

@@ -8,8 +8,11 @@
 
 **Fix.** The leader asks ahead for the names of keys that at most four sites have. It cuts such a key once those are missing, and a missing site's last sums keep the key known.
 
+At first the key was cut only once, and then dropped. A tester of the core showed that it stayed calm if all sites were down then, or its own was on maintenance or crashed repeatedly (`dead-sites-customer-still-never-pages`).
+One cut for each absence passed the stories, and failed two of the three cases on real processes. Now the key is cut at each round until it has an alert, and is kept until its site says that it is gone or would have forgotten it.
+
 **What is left.** The names are stored only once the site is missed. So a key still does not page if its site is lost together with the leader or just after an edit, if that site does not push all its keys, if over four sites had it, or beyond 10,000 such keys.
 
-**Test.** `a_customer_whose_only_site_dies_pages` and `a_customer_whose_only_site_restarts_pages_nobody`.
+**Test.** `a_customer_whose_only_site_dies_pages`, the three `a_customer_pages_whose_site_…`, and `a_customer_whose_only_site_restarts_pages_nobody`.
 
 **Cost.** Those names travel once for each leader and edit: 2 to 4 kB for a site with 800 short ones. Each such key has an UNCERTAIN of its own while its site is away.

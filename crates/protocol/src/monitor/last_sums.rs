@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::never_heard::NeverHeard;
 use super::stand_ins::{LastWord, Rows, may_fire_on_silence};
 use super::{Monitor, Prover};
 use crate::timing::ABSENCE_TICKS;
@@ -59,6 +60,8 @@ enum Entry {
     AtHand(Tick, Vec<(Word, Details)>),
     /// What the sums [add up](Monitor::digest_of_records), and the length of each one's window.
     Windows(u64, Vec<u64>),
+    /// The members that no leader had heard by that tick.
+    NeverHeard(Tick, NeverHeard),
 }
 
 impl Entry {
@@ -211,6 +214,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 entries.push(Entry::Absent(it.since, Box::new(Word::of(site, &it.word, it.since))));
             }
         }
+        if may_fire_on_silence(rule) && !self.stand_ins.never_heard.is_empty() {
+            entries.push(Entry::NeverHeard(tick, self.stand_ins.never_heard.clone()));
+        }
         let recalled = self.stand_ins.recalled().map(|(site, word)| (site, word.clone()));
         let newest = self.prover.newest_words(ROWS_MAX.saturating_sub(all.rows_at_hand)).into_iter();
         let newest =
@@ -241,7 +247,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 }
                 Entry::Small(..) | Entry::Windows(..) | Entry::BareAbsent(..) | Entry::BareAtHand(..) => {}
                 // After a long stop, or in a backup, these say too little of what a site has now.
-                Entry::AtHand(tick, _) if now.tick().0.abs_diff(tick.0) >= ABSENCE_TICKS => {}
+                Entry::AtHand(tick, _) | Entry::NeverHeard(tick, _)
+                    if now.tick().0.abs_diff(tick.0) >= ABSENCE_TICKS => {}
+                Entry::NeverHeard(_, sites) => self.stand_ins.never_heard.clone_from(sites),
                 Entry::AtHand(tick, words) => {
                     for (word, details) in words {
                         let last = recall(word, details, (*tick).min(now.tick()));

@@ -9,7 +9,8 @@ use safezone_zones::{DefaultZone, Limit};
 
 use super::evidence::excess_under;
 use super::scope::Return;
-use super::stand_ins::{KeyId, Rows, StandIn, add_scaled, fires_on_silence, stretch};
+use super::stand_ins::{KeyId, Rows, StandIn, add_scaled, fires_on_silence, memory_ticks, stretch};
+use crate::message::Goal;
 use crate::sites::Departure;
 use crate::store::Blame;
 use crate::timing::{ABSENCE_TICKS, PROMISE_MS};
@@ -126,10 +127,11 @@ pub(super) struct Absences<'a> {
     pub restarted: Rc<[(Return, &'a StandIn)]>,
     /// The sites at hand that have lately been down, each with that time and its stand-in from before.
     pub downtimes: Rc<[(SiteId, Gaps, &'a StandIn)]>,
-    /// See [`super::StandIns::has_a_past`].
-    pub has_a_past: bool,
+    /// The sites that have [never been heard](super::never_heard), and are not just restarting, in order.
+    pub given_up: Rc<[SiteId]>,
     /// With what a harmless record adds to its margin.
     zone: OnceCell<Option<(DefaultZone, f64)>>,
+    recovery_zone: OnceCell<Option<DefaultZone>>,
     /// The sites in the cut, in order, each with its own sums once they have been asked for.
     parts: Rc<[(SiteId, OnceCell<Rows>)]>,
     part_of: &'a dyn Fn(SiteId) -> Rows,
@@ -165,7 +167,8 @@ impl<'a> Absences<'a> {
             are_all_refilling: false,
             restarted: Rc::default(),
             downtimes: Rc::default(),
-            has_a_past: false,
+            given_up: Rc::default(),
+            recovery_zone: OnceCell::new(),
             sites: sites.into(),
             zone: OnceCell::new(),
             parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
@@ -185,6 +188,8 @@ impl<'a> Absences<'a> {
             parts,
             restarted: self.restarted.clone(),
             downtimes: self.downtimes.clone(),
+            given_up: self.given_up.clone(),
+            recovery_zone: OnceCell::new(),
             zone: OnceCell::new(),
             fires_on_silence: fires_on_silence(rule),
             ..*self
@@ -262,8 +267,9 @@ impl<'a> Absences<'a> {
         let lacks_key = move |it: &StandIn| it.word.may_lack_keys && it.word.sums.get(key).is_none();
         let unknown = self.sites.iter().filter(move |absent| absent.stand_in.is_none_or(lacks_key));
         let is_recent = |absent: &&Absent<'_>| match &absent.lack {
-            // A member that no leader has heard, beside others that have been, has probably never run.
-            Lack::Missing(since) if absent.departure.is_none() && self.has_a_past => {
+            Lack::Missing(since)
+                if absent.departure.is_none() && self.given_up.binary_search(&absent.site).is_ok() =>
+            {
                 self.tick < *since + self.lease_ticks
             }
             Lack::Missing(since) => {
@@ -286,8 +292,8 @@ impl<'a> Absences<'a> {
 
     /// Whether a site has been missing for so long that it would have forgotten every key that it had.
     pub fn has_forgotten(&self, absent: &Absent<'_>) -> bool {
-        let memory = self.rule.span_ticks().max(ABSENCE_TICKS) + self.rule.key_limits.forget_after_ticks;
-        absent.is_missing() && absent.stand_in.is_some_and(|it| self.tick >= it.since + memory)
+        absent.is_missing()
+            && absent.stand_in.is_some_and(|it| self.tick >= it.since + memory_ticks(self.rule))
     }
 
     /// Shippers take a while to find a site that has come back on a new disk.
@@ -461,12 +467,29 @@ impl<'a> Absences<'a> {
         Some(parts_kept(&at_hand, &expected, total))
     }
 
+    /// The missing sites that left only a debt under a key, if its presumed sums are back by less than those debts.
+    pub fn debtors(&self, key: KeyId, seen: &[i128], filling: Filling<'_>) -> Vec<SiteId> {
+        let debt = |absent: &Absent<'_>| {
+            let stand_in = absent.stand_in.filter(|it| it.word.sums.get(key).is_none())?;
+            let floor = stand_in.word.floors.get(key)?[0];
+            let aged_at = if absent.had_left_by(filling.aged_at) { self.tick } else { filling.aged_at };
+            let debt = -floor * stand_in.weights_at(self.rule, aged_at).fold(0.0, f64::max);
+            (debt > 0.0).then_some((absent.site, debt))
+        };
+        let (sites, debts): (Vec<_>, Vec<_>) =
+            self.sites.iter().filter(|it| it.is_missing()).filter_map(debt).unzip();
+        let is_short =
+            |zone: &DefaultZone| zone.margin(1.0, &self.presume(key, seen, filling)) < debts.iter().sum();
+        let zone = || self.recovery_zone.get_or_init(|| Goal::limit_for(self.rule, true).default_zone());
+        if !sites.is_empty() && zone().as_ref().is_some_and(is_short) { sites } else { Vec::new() }
+    }
+
     /// Whether the floors that absent sites last kept under a key, whose sums they never sent, make up for these sums.
     pub fn do_floors_cover(&self, key: KeyId, sums: &[i128], except: &[SiteId]) -> bool {
         let floor = |absent: &Absent<'_>| {
             let stand_in = absent.stand_in.filter(|_| except.binary_search(&absent.site).is_err())?;
             let weight = stand_in.weights_at(self.rule, self.tick).fold(absent.uncovered[0].unseen, f64::min);
-            Some(stand_in.word.floors.get(key)?[0] * weight)
+            Some(stand_in.word.floors.get(key)?[0].max(0.0) * weight)
         };
         let floors = self.sites.iter().filter_map(floor).sum::<f64>();
         let condition = &self.rule.condition;

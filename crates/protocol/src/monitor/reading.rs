@@ -275,8 +275,11 @@ impl Reading<'_> {
         let lacks_value =
             up_to == GapKind::Refused && self.state.incident.is_some() && self.finding.value().is_none();
         let refusing = self.absences.sites.iter().filter(|it| lacks_value && it.kind() == GapKind::Refused);
+        let may_owe = self.state.incident.is_some() && !self.is_forgotten();
+        let debtors = may_owe.then(|| self.absences.debtors(self.key, self.sums, self.as_at_start(up_to)));
         self.blamed_sites(up_to)
             .into_iter()
+            .chain(debtors.unwrap_or_default())
             .chain(self.unknown_sites())
             .chain(refusing.map(|it| it.site))
             .collect()

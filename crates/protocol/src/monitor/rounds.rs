@@ -162,6 +162,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             Err(_) => Some((site, Lack::Missing(scope.missing_since(site).unwrap_or(tick)))),
         };
         let lacks = BTreeMap::from_iter(scope.members.iter().filter_map(lack));
+        stand_ins.never_heard.follow(scope, basis.cut.as_deref());
         let lost_since = |(&site, lack): (&SiteId, &Lack)| match lack {
             Lack::Missing(since) => Some((site, scope.departure(site).map_or(*since, |it| it.missed))),
             Lack::Gaps(_) if stand_ins.of(site).is_some() => None,
@@ -183,6 +184,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 |site, stand_in| {
                     lacks.contains_key(&site)
                         || excused.contains_key(&site)
+                        // Its silent keys are owed their pages if it outstays its leave.
+                        || (rule.key_limits.forget_after_ticks > 0
+                            && scope.excluded.binary_search(&site).is_ok())
                         || tick <= stand_in.word.tick
                         || (at_hand.binary_search(&site).is_ok() && !prover.has_sums_of(site))
                 },
@@ -211,7 +215,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             let mut absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
             absences.restarted =
                 restarted.iter().filter_map(|it| Some((**it, stand_ins.before_return(it.site)?))).collect();
-            absences.has_a_past = stand_ins.has_a_past;
+            absences.given_up = stand_ins.never_heard.given_up_at(tick).collect();
             absences.downtimes = scope.restarts().filter_map(downtime).collect();
             absences.are_all_refilling =
                 at_hand.iter().all(|it| stand_ins.before_refilling(*it, tick).is_some());

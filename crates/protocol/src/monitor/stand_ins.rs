@@ -7,8 +7,9 @@ use safezone_zones::Finding;
 use serde::{Deserialize, Serialize};
 
 use super::evidence::weighed_excess_under;
+use super::never_heard::NeverHeard;
 use crate::timing::ABSENCE_TICKS;
-use crate::{Caveat, Gaps, LogId, SiteId, Tick};
+use crate::{Caveat, Gap, GapKind, Gaps, LogId, SiteId, Tick};
 
 /// Names a key for as long as its rule's sums stay the same, under any prover.
 pub(crate) type KeyId = u64;
@@ -83,8 +84,9 @@ pub(crate) struct LastWord {
     pub totals_tick: Tick,
     /// What it had when other sites left before it, if that is known. The totals of their words have that much of it.
     pub earlier: Rows,
-    /// The least that the site's sums added to the margins of other keys, where that is positive. It is in
+    /// The least that the site's sums added to the margins of other keys. A positive one is in
     /// [harmless records](safezone_zones::KeyZones::harmless_record), since a limit may be edited while the site is away.
+    /// A negative one is a debt, as a margin of the default zone. It may hold an incident, and opens none.
     pub floors: Rows<f64>,
     /// Whether it comes from the store. Such sums keep a page from opening, but do not clear a site that had a part in one.
     pub may_be_outdated: bool,
@@ -120,6 +122,23 @@ impl LastWord {
     /// The sums that count toward keeping an incident open.
     pub fn holding(&self) -> &Rows {
         self.with_refused.as_ref().unwrap_or(&self.sums)
+    }
+
+    /// A low total drains while its site refuses records. For as long as a restart may take, that says nothing of its traffic.
+    fn make_up_for_refusals(&mut self, rule: &Rule) {
+        let is_brief = |gap: &Gap| {
+            let end = if gap.is_growing { self.tick } else { gap.through };
+            gap.cause.kind() == GapKind::Refused && end.since(gap.from) < ABSENCE_TICKS
+        };
+        let drains = may_fire_on_silence(rule) && !rule.condition.statistic.is_per_record();
+        let Some(all) = self.with_refused.as_ref().filter(|_| drains && self.gaps.iter().any(is_brief))
+        else {
+            return;
+        };
+        let excess = weighed_excess_under(&rule.condition);
+        let calmer =
+            |(key, all)| (key, self.sums.get(key).filter(|own| excess(own) <= excess(all)).unwrap_or(all));
+        self.sums = all.iter().map(calmer).collect();
     }
 
     /// Whether sums with the `new` log and gaps lack something that those with the `old` had. What a log never
@@ -193,8 +212,7 @@ pub(super) struct StandIns {
     returning: BTreeMap<SiteId, StandIn>,
     /// The floors that sites at hand had lent before their last absence, or to an earlier monitor, and until when those count.
     lent: BTreeMap<SiteId, (Tick, Rows<f64>)>,
-    /// Whether the rule had its sites' sums before its last takeover, edit or new member.
-    pub has_a_past: bool,
+    pub never_heard: NeverHeard,
     has_news: bool,
     /// See [`Self::note_change`].
     unsettled_through: Tick,
@@ -256,9 +274,13 @@ impl StandIns {
         if word.is_of_some_keys {
             let old = self.of(site).map(|it| &it.word);
             let lent = self.lent.get(&site).filter(|(until, _)| since < *until).map(|(_, floors)| floors);
-            let is_lacking = |key: KeyId| word.sums.get(key).is_none() && word.floors.get(key).is_none();
+            let is_lacking = |key: KeyId| {
+                word.sums.get(key).is_none() && word.floors.get(key).is_none_or(|it| it[0] < 0.0)
+            };
             let sums = old.iter().filter(|_| word.gaps.is_empty()).flat_map(|it| it.sums.iter());
             let floors = old.map(|it| &it.floors).or(lent).into_iter().flat_map(Rows::iter);
+            // It states its debts unasked.
+            let floors = floors.filter(|(key, floor)| floor[0] > 0.0 && word.floors.get(*key).is_none());
             (word.sums, word.floors) = (
                 sums.filter(|it| is_lacking(it.0)).chain(word.sums.iter()).collect(),
                 floors.filter(|it| is_lacking(it.0)).chain(word.floors.iter()).collect(),
@@ -275,17 +297,23 @@ impl StandIns {
         self.by_site.clone_from(&old.by_site);
         self.returned.clone_from(&old.returned);
         self.lent.clone_from(&old.lent);
+        self.never_heard.clone_from(&old.never_heard);
     }
 
     /// No absence counts from before this tick.
     pub fn date_from(&mut self, tick: Tick) {
         self.by_site.values_mut().for_each(|stand_in| stand_in.since = stand_in.since.max(tick));
+        self.never_heard = NeverHeard::default();
         self.has_news = true;
     }
 
     pub fn recall(&mut self, site: SiteId, word: LastWord) {
         self.recalled.insert(site, word);
-        self.has_a_past = true;
+    }
+
+    pub fn note_newcomers(&mut self, sites: &[SiteId], tick: Tick) {
+        self.never_heard.note_newcomers(sites, tick);
+        self.has_news |= !sites.is_empty();
     }
 
     pub fn recalled(&self) -> impl Iterator<Item = (SiteId, &LastWord)> {
@@ -348,6 +376,7 @@ impl StandIns {
                 uncovered.iter().map(|it| it.unseen),
                 is_mostly_lost,
             );
+            word.make_up_for_refusals(rule);
         }
         Some(word)
     }
@@ -422,6 +451,11 @@ pub(crate) fn fires_on_silence(rule: &Rule) -> bool {
 /// Whether that is so of any of a rule's keys, whatever limits they have.
 pub(crate) fn may_fire_on_silence(rule: &Rule) -> bool {
     rule.key_limits.forget_after_ticks > 0 || fires_on_silence(rule)
+}
+
+/// For so long after a site went missing, it may be all that knows of a silent key.
+pub(super) fn memory_ticks(rule: &Rule) -> u64 {
+    rule.span_ticks().max(ABSENCE_TICKS) + rule.key_limits.forget_after_ticks
 }
 
 /// How many times the covered part of a window goes into the `uncovered` part. With nothing covered there is no telling.

@@ -428,6 +428,60 @@ fn keeping_a_silent_key_for_its_wait_leaves_the_fingerprint_alone() {
     assert_eq!(short.1, long.1);
 }
 
+/// The only site of a customer dies in some way at 70 s, and stays dead.
+fn assert_pages_for_its_dead_site(wait: &str, die: impl Fn(&mut Stage)) {
+    let mut stage = with_a_customer_of_one_site(wait);
+    stage.run_to(70.0);
+    die(&mut stage);
+    stage.run_to(185.0);
+    assert_eq!(told(&stage), [""; 0], "{wait}");
+    stage.run_to(270.0);
+    assert_eq!(told(&stage), ["firing"], "{wait}");
+}
+
+#[test]
+fn a_customer_pages_whose_site_alone_does_not_return_from_an_outage_of_all() {
+    let at_once = ["for = '5s'", "for = '12s'"].map(|wait| (wait, 0));
+    for (wait, apart_ms) in (0..3_000).step_by(200).map(|ms| ("", ms)).chain(at_once) {
+        assert_pages_for_its_dead_site(wait, |stage| {
+            stage.stop(0);
+            stage.run(apart_ms);
+            (1..3).for_each(|site| stage.stop(site));
+            stage.run(15_000);
+            (1..3).for_each(|site| stage.restart(site));
+        });
+    }
+}
+
+#[test]
+fn a_customer_pages_whose_site_does_not_return_from_maintenance() {
+    for (wait, leave_ms) in [("", 20_000), ("for = '12s'", 20_000), ("", 150_000)] {
+        assert_pages_for_its_dead_site(wait, |stage| {
+            let until_unix_ms = crate::stage::START_MS + 70_000 + leave_ms;
+            let leave = Maintenance { until_unix_ms, reason: String::new() };
+            stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+            stage.run(1_000);
+            stage.stop(0);
+        });
+    }
+}
+
+#[test]
+fn a_customer_pages_whose_site_crashes_again_and_again_before_it_dies() {
+    for offset_ms in (0..10_000).step_by(2_000) {
+        assert_pages_for_its_dead_site("for = '12s'", |stage| {
+            stage.run(offset_ms);
+            for _ in 0..3 {
+                stage.stop(0);
+                stage.run(3_000);
+                stage.restart(0);
+                stage.run(1_500);
+            }
+            stage.stop(0);
+        });
+    }
+}
+
 #[test]
 fn a_silent_customer_is_forgotten_beside_a_site_that_has_long_been_dead() {
     let mut stage = staged(&totals("below = 50\nforget_after = '20s'")[1], [100; 3]);

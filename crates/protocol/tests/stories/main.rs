@@ -20,6 +20,7 @@ mod incident_properties;
 mod incidents;
 mod keyed_waits;
 mod lanes;
+mod last_words;
 mod late_rounds;
 mod listed_values;
 mod lookups;

@@ -464,10 +464,9 @@ impl Stage {
         let mut coordinator =
             Coordinator::new(now.on_a_right_clock(), CoordinatorId(id), count, self.store.clone());
         for (site, _) in self.store.fleet.members() {
+            let Some(process) = self.sites.get_mut(site.index()) else { continue };
             coordinator.handle_links(now.on_a_right_clock(), site, vec![Some(0)]);
-            [false, true]
-                .into_iter()
-                .for_each(|up| self.sites[site.index()].handle_link(now, CoordinatorId(id), up));
+            [false, true].into_iter().for_each(|up| process.handle_link(now, CoordinatorId(id), up));
         }
         self.coordinators[usize::from(id)] = coordinator.trusting_its_clock();
     }

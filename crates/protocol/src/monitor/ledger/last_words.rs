@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use safezone_zones::KeyZones;
+
 use super::LedgerProver;
 use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::add_up;
@@ -104,6 +106,15 @@ impl LedgerProver {
                     }
                     Statement::Fires { key, floor, .. } => {
                         draft.sums.extend(self.sums_behind(*site, key, floor).map(|sums| (key, sums)));
+                    }
+                    Statement::Lends { key, floor } | Statement::Owes { key: Some(key), floor }
+                        if floor < 0 =>
+                    {
+                        // It has used up its share of a total's limit as well.
+                        let share = stated(site).map_or(0.0, |it| it.terms.share.fraction());
+                        let debt =
+                            |it: &KeyZones| (floor as f64 - it.calm(share, &no_sums).max(0.0)) * it.unit();
+                        draft.floors.extend(self.zones_of(key).map(|zones| (key, [debt(zones)])));
                     }
                     Statement::Lends { key, floor } if floor > 0 => {
                         // A floor under a total includes the site's share of the limit, which none of its records made.

@@ -9,6 +9,7 @@ use super::findings::has_records;
 use crate::SiteId;
 use crate::message::ledger::{KeyId, Statement};
 use crate::monitor::prover::Slot;
+use crate::monitor::stand_ins::memory_ticks;
 use crate::monitor::{Keys, Scope};
 
 /// A key is local if no more sites than this have it.
@@ -69,17 +70,27 @@ impl LedgerProver {
     }
 
     /// The local keys that a missing site has taken along, and that have no alert yet. The kernel must cut those.
+    /// They are given at each round, since a cut that has no site at hand leaves them calm.
     pub(super) fn take_deserted_keys(&mut self, scope: &Scope, keys: &Keys) -> Vec<Slot> {
-        let mut sites = std::mem::take(&mut self.local.sites);
-        let is_unknown = |id: &KeyId, _: &mut SiteId| {
-            let mut holders = self.book.holders(self.hashing.bucket(*id));
-            !holders.any(|site| self.panel.has(site) && self.row_at(site, *id).is_some())
-        };
-        let is_settled = |site: &SiteId| self.panel.has(*site) || scope.present.binary_search(site).is_err();
-        let lost = sites.extract_if(.., |id, site| is_settled(site) && is_unknown(id, site));
-        let deserted = lost.filter(|(_, site)| scope.missing_since(*site).is_some());
-        let slots =
-            deserted.filter_map(|(id, _)| self.named.slot(id)).filter(|it| !keys.has_alert(*it)).collect();
+        let (mut sites, mut slots) = (std::mem::take(&mut self.local.sites), Vec::new());
+        sites.retain(|&id, site| {
+            let mut holders = self.book.holders(self.hashing.bucket(id));
+            if holders.any(|site| self.panel.has(site) && self.row_at(site, id).is_some()) {
+                return true;
+            }
+            // Only its site can say that a key is gone, until that would have forgotten it.
+            if self.panel.has(*site) {
+                let stated = self.feeds.get(site).and_then(|feed| feed.stated_at(self.tick));
+                return stated.is_none_or(|it| it.window.is_blank() || !it.terms.pushes_all);
+            }
+            let Some(since) = scope.missing_since(*site) else {
+                return scope.members.binary_search(site).is_ok();
+            };
+            if !self.panel.sites().is_empty() && self.zones_of(id).is_none_or(|it| it.needs_witness()) {
+                slots.extend(self.named.slot(id).filter(|it| !keys.has_alert(*it)));
+            }
+            self.tick < since + memory_ticks(&self.rule)
+        });
         self.local.sites = sites;
         slots
     }

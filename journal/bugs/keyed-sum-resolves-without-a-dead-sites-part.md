@@ -1,0 +1,15 @@
+# A keyed sum resolves without a dead site's part
+
+**Partly fixed:** where the site had named the key. A tester of the core found it, with the script `keyed-sum-resolves-without-a-dead-sites-part`.
+
+**How it showed.** A site with +500 died while another had -1,000. A later page of `sum above 100` resolved at -100, while the true value was 400.
+
+**Cause.** The site had stated a negative floor for the key. Its last word kept only positive floors, and a site that left before an incident is no suspect.
+
+**Fix.** A last word keeps debts too. They hold a page until the presumed value is back by more than they add up to, and run out as last sums do. They open no page.
+
+**What is left.** A site names no key that is within its share of the limit, has a petty debt, or shares its bucket with another debtor. Such a part still counts as nothing. There was no time to try that.
+
+**Test.** `a_page_does_not_resolve_without_the_part_of_a_site_that_had_left_before_it`. `a_page_does_not_resolve_without_a_part_that_its_site_never_named` is expected to fail.
+
+**Cost.** A floor lies under the truth, so a page may be held for longer than the true sums would hold it. Each debt takes a row in the store.
