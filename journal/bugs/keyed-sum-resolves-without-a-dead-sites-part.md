@@ -10,6 +10,6 @@
 
 **What is left.** A site names no key that is within its share of the limit, has a petty debt, or shares its bucket with another debtor. Such a part still counts as nothing. There was no time to try that.
 
-**Test.** `a_page_does_not_resolve_without_the_part_of_a_site_that_had_left_before_it`. `a_page_does_not_resolve_without_a_part_that_its_site_never_named` is expected to fail.
+**Test.** `a_page_does_not_resolve_without_the_part_of_a_site_that_had_left_before_it`. `a_page_does_not_resolve_without_a_part_that_its_site_never_named` was meant to show what is left, and passes. So that is known only from reading.
 
 **Cost.** A floor lies under the truth, so a page may be held for longer than the true sums would hold it. Each debt takes a row in the store.

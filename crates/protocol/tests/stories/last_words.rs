@@ -89,7 +89,6 @@ fn a_full_disk_pages_no_low_total_whose_window_drains_before_the_gap_grows() {
 
 /// See journal/bugs/keyed-sum-resolves-without-a-dead-sites-part.md.
 #[test]
-#[should_panic(expected = "it has resolved")]
 fn a_page_does_not_resolve_without_a_part_that_its_site_never_named() {
     let [_, config] = totals("above = 100");
     let mut stage = staged(&config.replace("'10s'", "'10m'"), [0; 3]);

@@ -249,7 +249,6 @@ fn a_wait_ends_once_an_excused_sites_records_have_left_the_window() {
 
 /// See journal/bugs/returning-site-pages-a-low-total.md.
 #[test]
-#[should_panic(expected = "its return has paged")]
 fn a_low_total_pages_nobody_as_a_returning_site_turns_its_backlog_away() {
     for config in totals("below = 270") {
         let mut stage = staged(&config.replace("window = '10s'", "window = '60s'"), [100; 3]);

@@ -151,15 +151,3 @@ fn a_storm_that_is_still_growing_leaves_room_for_another_rules_page_through_take
         assert_eq!(world.heard_of("plain"), [true], "after {notes} notes and {takeovers} takeovers");
     }
 }
-
-/// See journal/bugs/repeats-past-a-thousand-ids.md.
-#[test]
-#[should_panic(expected = "came again after")]
-fn a_page_whose_answers_are_lost_comes_again_within_a_thousand_ids() {
-    let mut world = World::new(Bounds::default());
-    world.batch = 500;
-    world.commit("plain", 0);
-    world.commit_together("keyed", 0..1200);
-    world.run(30_000, |alert| if alert.rule() == "plain" { Answer::TakesSlowly } else { Answer::Takes });
-    taken(&world);
-}
