@@ -7,31 +7,32 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
-- [A keyed sum resolves without a dead site's part](keyed-sum-resolves-without-a-dead-sites-part.md)
-- [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
+- [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
+- [Two servers with one host name are one source](cloned-servers-are-one-source.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
+- [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [An edit of a setting put thousands of firing keys in doubt for a moment](edit-of-a-setting-doubts-firing-keys.md)
 - [Three kinds of failover take over 3 s](failovers-that-take-over-3-s.md)
-- [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
-- [Under packet loss, a large fleet has more late changes than the 1% that may be](large-fleets-are-late-under-loss.md)
-- [A change is late if the leader loses a store that is slow](leader-loses-a-slow-store.md)
-- [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
-- [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
-- [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
 - [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
 - [A takeover starts `keep_firing_for` again](keep-firing-outlasts-a-takeover.md)
+- [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
+- [A keyed sum resolves without a dead site's part](keyed-sum-resolves-without-a-dead-sites-part.md)
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
+- [Under packet loss, a large fleet has more late changes than the 1% that may be](large-fleets-are-late-under-loss.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
+- [A change is late if the leader loses a store that is slow](leader-loses-a-slow-store.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
+- [New `decimals` on a `by` field page every firing key again](new-decimals-of-a-key-page-again.md)
 - [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
+- [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
+- [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
 - [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
 - [After a restore, a key pages by a limit that had been loosened](restored-row-pages-falsely.md)
-- [A site that returns with too old a backlog pages a low total](returning-site-pages-a-low-total.md)
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
 - [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
@@ -39,8 +40,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A site on an empty disk forgets a dead source](wiped-site-forgets-a-dead-source.md)
 
 ## Limits
-
-Each file argues that the product cannot tell two cases apart. They still harm users, so [the known issues](../../docs/known-issues.md) list those that give a wrong or late answer.
 
 - [After a clone was believed, its site can be doubted for longer than is promised](doubt-after-a-duplicate-lasts-too-long.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)
@@ -51,6 +50,7 @@ Each file argues that the product cannot tell two cases apart. They still harm u
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](long-outage-doubts-a-new-wait.md)
 - [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
 - [With `--retire-on-stop`, a restart of a shipper paged a low total](restart-with-retire-on-stop-pages.md)
+- [`scrape` silently dropped a first count as another collector recovered](scrape-drops-a-count-as-another-collector-recovers.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A webhook that takes over a second no longer gets one page at a time](slow-webhook-gets-several-requests.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](tail-resends-a-rewritten-log.md)
@@ -58,9 +58,6 @@ Each file argues that the product cannot tell two cases apart. They still harm u
 
 ## Fixed
 
-Where a fix left a case open, the known issues list that too.
-
-- [The checker takes a page for its alert's state](checker-takes-a-page-for-its-alerts-state.md)
 - [An accepted loss hid later damage to older segments](accepted-loss-hides-later-damage.md)
 - [A site that is added blinds low totals](added-site-blinds-low-totals.md)
 - [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
@@ -128,6 +125,7 @@ Where a fix left a case open, the known issues list that too.
 - [The checker expected a new rule to know a key that fell silent while its site was retired](checker-recalls-a-key-of-a-retired-site.md)
 - [The checker expected a dip between two looks to end the doubt after late records](checker-sees-a-dip-between-two-looks.md)
 - [The checker shortened a wait before the edit that shortened it](checker-shortens-a-wait-before-its-edit.md)
+- [The checker takes a page for its alert's state](checker-takes-a-page-for-its-alerts-state.md)
 - [After large edits, nobody could lead](claim-outgrows-etcd.md)
 - [A step back of a lone coordinator's clock set back its only site, which was then missing](clock-step-at-a-start-sets-back-the-only-site.md)
 - [A clone keeps a site on an old disk from getting its new log id, which prolongs the doubt](clone-delays-a-new-log-id.md)
@@ -163,6 +161,7 @@ Where a fix left a case open, the known issues list that too.
 - [Beside a site that has long been dead, a silent key's page never resolves](dead-bystander-keeps-a-silent-key-for-good.md)
 - [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
 - [A decimal comma split a number into the next column](decimal-comma-splits-into-the-next-column.md)
+- [`scrape` took a failed exporter for up if it still declared its metric](declared-metric-hides-an-outage.md)
 - [The default check of ages hid timeouts](default-age-hides-timeouts.md)
 - [A default of 0 holds back a silent key's page](default-of-zero-holds-back-a-silent-keys-page.md)
 - [A rule grouped by a field such as `3ds` never reached Alertmanager](digit-field-never-pages.md)
@@ -299,6 +298,7 @@ Where a fix left a case open, the known issues list that too.
 - [A key with a row was never shown as pending or recovering](key-with-a-row-is-never-pending.md)
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [A keyed rule was late when the leader had just been cut off from its sites](keys-recovery-is-late-after-an-edit-and-a-stall.md)
+- [A killed container's last piece spoiled the next one's first line](killed-containers-piece-spoils-a-line.md)
 - [Labelling a site that was down resolved its ticket](label-closes-missing-ticket.md)
 - [A large backlog of pages was thrown away at a failover](large-backlog-is-thrown-away.md)
 - [Large sites overloaded the leader under low totals](large-sites-overload-the-leader-under-low-totals.md)
@@ -335,6 +335,7 @@ Where a fix left a case open, the known issues list that too.
 - [An edit resolved a page on a cut from before it fired](longer-for-resolves-a-firing-host.md)
 - [A retry counts twice after a window is lengthened](longer-window-counts-a-retry-twice.md)
 - [A longer window paged for every healthy key of a total that fires `below`](longer-window-pages-keys.md)
+- [A looked-up value left out an excused site, and said that it was whole](lookup-does-not-name-an-excused-site.md)
 - [After the store lost one edit, no rule fired until an administrator acted](lost-edit-doubts-every-rule.md)
 - [A restore that lacked a label left a page open at a webhook](lost-label-strands-webhook-page.md)
 - [A store that lacked one row silenced every rule with a table](lost-row-silences-every-table.md)
@@ -363,6 +364,7 @@ Where a fix left a case open, the known issues list that too.
 - [A mistyped label resolves pages once a site was retired](mistyped-label-resolves-pages-once-a-site-was-retired.md)
 - [The pager's model of Alertmanager accused an alert that truly fired](model-of-alertmanager-miscounts-incidents.md)
 - [Keeping one more decimal place paged for a short burst](more-decimals-page-falsely.md)
+- [An outage in which most requests timed out paged nobody](most-timeouts-page-nobody.md)
 - [A page resolves if its failure has moved to a site that is lost together with the leader](moved-failure-resolves-with-the-leader.md)
 - [A namespace's token removed another team's rules](namespace-token-removes-another-teams-rules.md)
 - [Listing one more value of a category pages on steady traffic](new-category-value-pages.md)
@@ -497,7 +499,9 @@ Where a fix left a case open, the known issues list that too.
 - [A new leader leaves out a site that had just come back](returned-site-is-still-marked-silent.md)
 - [A key fired again on an older cut when its region lost its only site and got it back](returned-site-pages-on-an-older-cut.md)
 - [A holder that returns well swallows a failure elsewhere](returning-holder-swallows-a-failure.md)
+- [A site that returns with too old a backlog pages a low total](returning-site-pages-a-low-total.md)
 - [A returning site paged for a key that had been forgotten](returning-site-revives-forgotten-key.md)
+- [A `tail` that returned too late erased its gap](returning-tail-forgets-its-gap.md)
 - [Withdrawn credentials came back, and a renewal replaced an ingest token](revocation-has-gaps.md)
 - [A revoked coordinator is shown the new admin token, and a revoked etcd is trusted](revoked-coordinator-gets-new-token.md)
 - [A coordinator trusts a member of etcd that has been revoked](revoked-etcd-is-trusted.md)
@@ -530,6 +534,7 @@ Where a fix left a case open, the known issues list that too.
 - [A slow exporter's increases were all late](scrape-of-a-slow-exporter-counts-nothing.md)
 - [`scrape` read its exporter's token once](scrape-reads-its-exporters-token-once.md)
 - [One repeated series blinded `scrape` to a page](scrape-refuses-a-page-with-one-repeated-series.md)
+- [A new `scrape` replaced a dead one of another host](scrape-replaces-another-hosts.md)
 - [A `scrape` that started in an outage counted the whole past](scrape-started-in-an-outage-counts-the-whole-past.md)
 - [A page that was cut in mid-number passed for a reset](scrape-takes-a-cut-page-for-a-reset.md)
 - [A `scrape` with a slow clock counted nothing](scrape-with-a-slow-clock-counts-nothing.md)
@@ -588,6 +593,7 @@ Where a fix left a case open, the known issues list that too.
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](storm-at-a-takeover-overfills-a-query.md)
 - [A large storm had a healthy leader replaced](storm-deposes-leader.md)
 - [During a growing storm, other alerts lapsed in Alertmanager](storm-lets-other-alerts-lapse.md)
+- [Stray late lines held every page open](stray-late-lines-hold-a-page.md)
 - [One bad record opens a ticket](stray-record-opens-a-ticket.md)
 - [A stream that resumed from an epoch ahead of the store looked live, and gave no change](stream-from-ahead-is-silent.md)
 - [An event stream goes on after its token is withdrawn](stream-outlives-its-token.md)
@@ -663,6 +669,7 @@ Where a fix left a case open, the known issues list that too.
 - [A group that was asked for by a value that no key can have was SAFE](undeclared-value-is-safe.md)
 - [A lull counted toward `keep_firing_for`](undefined-spell-ends-keep-firing.md)
 - [An unknown incident resolves the page that it replaces, and pages nobody](unknown-incident-resolves-the-page-that-it-replaces.md)
+- [An unrelated failure blinded a counter that had yet to count](unrelated-failure-blinds-a-declared-counter.md)
 - [Eight fresh seeds failed](untraced-seeds.md)
 - [A mistake in an unused `--config` stops a start](unused-seed-file-stops-a-start.md)
 - [A key that was not watched was answered with a finding that it is not across](unwatched-key-is-answered-as-not-across.md)
@@ -678,6 +685,7 @@ Where a fix left a case open, the known issues list that too.
 - [Behind a proxy, one dead replica ended `watch` and failed `status`](watch-dies-on-502.md)
 - [`watch` printed incidents that were over before it began](watch-replays-old-incidents.md)
 - [Correcting a webhook's password dropped the pages that waited for it](webhook-password-strands-page.md)
+- [Records of no weight hid that a site was blind](weight-zero-hides-blind-sites.md)
 - [A whole configuration with Windows' line ends was refused](whole-configuration-with-crlf-is-refused.md)
 - [A partial finding that is across has no page, just after a maintenance](withheld-page-outlasts-maintenance.md)
 - [A withheld page skips its `for`](withheld-page-skips-its-for.md)
