@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::file::SilentKeysFile;
+use crate::sequencer::CATCH_UP_TICKS;
 
 /// A history keeps this many beats and forgotten keys together, and then drops its oldest beats.
 const MAX_ITEMS: usize = 1 << 20;
@@ -35,6 +36,8 @@ struct History {
     newest: GroupSums,
     /// In place of those, if an earlier process sealed that beat.
     inherited: HashMap<u64, Tick>,
+    /// Whether one did.
+    is_inherited: bool,
     /// Oldest first.
     beats: VecDeque<Beat>,
     items: usize,
@@ -103,9 +106,12 @@ fn stay(table: &GroupSums, slot: usize) -> Option<Stay> {
 impl History {
     fn push(&mut self, id: u64, tick: Tick, table: &GroupSums, gaps: &Gaps) -> Option<Update> {
         let last = self.beats.back().map(|beat| beat.tick);
-        if last == Some(tick) {
+        // A start seals the last ticks of the process before it once more, with the keys that they had.
+        let repeated_ticks = if self.is_inherited { CATCH_UP_TICKS } else { 0 };
+        if last.is_some_and(|last| (tick..=tick + repeated_ticks).contains(&last)) {
             return None;
         }
+        self.is_inherited = false;
         // A fill brings keys that came before beats which lacked them. And a clock that was set back has ticks sealed anew.
         let starts_anew = last.is_none() || gaps.has(&Caveat::Filling) || last > Some(tick);
         if starts_anew {
@@ -147,6 +153,7 @@ impl History {
             self.push_beat(beat);
         }
         self.inherited.extend(came);
+        self.is_inherited = true;
     }
 
     fn into_update(self, table: u64) -> Update {
