@@ -13,6 +13,6 @@ The list travels where a crowded site lists its unwatched keys, so the wire is a
 
 **Test.** `a_key_whose_row_never_changed_pages_while_the_store_lacks_another_row` and `a_store_that_has_lost_rows_pages_for_every_key_but_those_whose_limits_were_loosened`.
 
-**Cost.** Where no site knows better, a key pages by the store's row, as it did in ff81bee6. That is a false page if its row was loosened after the backup. It takes a restart of all of the key's sites while the store is behind, or a rule with several fields in its `by`. Silence was the worse mistake.
+**Cost.** Where no site knows better, a key pages by the store's row, as it did in ff81bee6. That is a false page if its row was loosened after the backup. [That bug](restored-row-pages-falsely.md) has the cases. Silence was the worse mistake.
 
 **Considered.** Saving the limits at each site. A million rows would cost every site 16 MB of writes at each edit.

@@ -1,14 +1,20 @@
 # After a restore, a key pages by a limit that had been loosened
 
-**Open.** Found by a tester of the fixes, with the script `restored_row_pages_falsely`, and by another with `restore_and_site_restart_page_by_a_lost_row`. It came back with [the fix for silenced tables](lost-row-silences-every-table.md).
+**Partly fixed.** Found by a tester of the fixes, with the script `restored_row_pages_falsely`, and by another with `restore_and_site_restart_page_by_a_lost_row`. It came back with [the fix for silenced tables](lost-row-silences-every-table.md).
 
-**How it shows.** After a backup, a row's limit is raised from 10 to 100, and its key runs at 50. The backup is put back, and the key pages until the store is mended, if no site remembers the looser limit:
+**How it showed.** After a backup, a row's limit was raised from 10 to 100, and its key ran at 50. The backup was put back, and all of the key's sites restarted. The key then paged until the store was mended.
 
-- all of the key's sites have restarted, or run ff81bee6. It is then FIRING, and does not mention the lost edit
-- or the rule has several fields in its `by`. It then pages as a partial finding
+**Cause.** Sites kept the limits that they had followed only in memory.
 
-**Cause.** Sites keep the limits that they have followed only in memory, and are told of none for a key of several fields.
+**Fix.** A site saves them in the file `limits`, within a second of each edit and as it stops. A new process disputes a store's rows by those, until a leader whose store lacks no edit has given it others.
 
-`a_key_does_not_page_by_a_restored_row_after_its_only_site_has_restarted` shows it, and is expected to fail.
+**Tests.** `a_key_does_not_page_by_a_restored_row_after_its_only_site_has_restarted`, and `a_site_that_has_restarted_still_disputes_a_restored_row` on real processes.
+`a_limit_that_was_tightened_while_its_site_was_down_pages_after_a_restore_and_a_restart` shows that an outdated file holds back no page.
 
-**Not tried.** A site could save only the rows that recent edits have loosened. Holding back every such key would lose true pages again.
+**Cost.** While rows are edited, each site writes up to 850 kB a second, on the thread that writes its log.
+
+**What is left.** Sites save 50,000 limits in all, and the smallest tables come first. A million rows would cost each site 17 MB at every edit.
+`a_key_does_not_page_by_a_restored_row_of_a_table_that_is_too_large_for_sites_to_save` is expected to fail.
+A site of ff81bee6 saves none. No site is told the limits of a rule with several fields in its `by`, so no node has the lost row, and such a key pages as a partial finding. Holding back every such key would lose true pages again.
+
+**Not chosen.** Saving only the rows that edits have loosened would suit any size. But a site that joins, or returns after a restart, is given a whole table and cannot tell which rows those are.

@@ -48,7 +48,7 @@ enum Seed {
     /// It has been turned away as no member, so it was told of no edit.
     Outside,
     Checked,
-    /// They read a field from another path. Nothing is reported until the writer has taken that out of the sums.
+    /// They read a field or the weight from another path. Nothing is reported until the writer has dealt with that.
     Wrong,
 }
 
@@ -85,6 +85,7 @@ pub async fn run(shared: Arc<Shared>, membership: &Membership, dialers: impl Fn(
             explainer: Explainer::new(Arc::clone(&shared)),
             edition,
         };
+        uplink.site.recall_limits(Arc::clone(&lock(&shared.limits)));
         let mut event = None;
         while let Some(pause) = uplink.turn(event) {
             if uplink.seed == Seed::Checked
@@ -226,7 +227,8 @@ impl Uplink {
         if self.seed != Seed::Unchecked {
             return;
         }
-        self.seed = if self.rules.fields_read_otherwise_by(rules).is_empty() {
+        let weighs_alike = self.rules.weight_field() == rules.weight_field();
+        self.seed = if weighs_alike && self.rules.fields_read_otherwise_by(rules).is_empty() {
             Seed::Checked
         } else {
             self.shared.inbox.ask(|requests| requests.corrected_seed = Some(Arc::clone(rules)));
@@ -258,6 +260,7 @@ impl Uplink {
                     self.shared.inbox.ask(|requests| requests.edition = Some(edition))
                 }
                 Output::SaveEpoch(epoch) => self.shared.inbox.ask(|requests| requests.witnessed = epoch),
+                Output::SaveLimits(limits) => *lock(&self.shared.limits) = limits,
                 Output::Heard(process) => self.shared.inbox.ask(|requests| requests.heard = Some(process)),
                 Output::NoteLoss(tick) => {
                     self.shared.inbox.ask(|requests| requests.lost_through = Some(tick))

@@ -85,6 +85,7 @@ struct Log {
     term: Term,
     edition: Option<Edition>,
     witnessed: Epoch,
+    limits: Arc<safezone_protocol::site::FollowedLimits>,
     rules: Arc<RuleSet>,
     /// It is turned into bytes only if a restart reads it.
     checkpoint: Option<Window>,
@@ -233,6 +234,7 @@ impl SiteHost {
             Some(_) => self.log.later_starts.push(Start { tick, position }),
         }
         machine.set_bounds(outside.plan.bounds);
+        machine.recall_limits(self.log.limits.clone());
         while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
             self.log.seal(sealed.tick, self.node, outside);
             machine.handle_sealed(now, sealed);
@@ -444,6 +446,7 @@ impl SiteHost {
                 Output::SaveTerm(term) => self.log.term = term,
                 Output::SaveEdition(edition) => self.log.edition = Some(edition),
                 Output::SaveEpoch(epoch) => self.log.witnessed = epoch,
+                Output::SaveLimits(limits) => self.log.limits = limits,
                 Output::Heard(process) => {
                     (self.log.unheard_start, self.log.later_starts) = Default::default();
                     self.log.last_heard = Some(process);
@@ -550,6 +553,7 @@ impl Log {
             term: Term(0),
             edition: None,
             witnessed: Epoch(0),
+            limits: Arc::default(),
             rules,
             checkpoint: None,
         }

@@ -131,23 +131,65 @@ fn a_limit_from_a_row_gives_the_statuses_and_pages_of_the_same_fixed_limit() {
     }
 }
 
-/// The first case is the control.
+/// The keys that page, when a store has lost the edit of some rows and their only site has restarted so often since.
+/// Each key is at a fifth, and the table has so many `other_rows`.
+fn paged_by_lost_rows(other_rows: usize, restarts: usize) -> Vec<String> {
+    let mut stage = Stage::keyed(1, OWN_LIMITS);
+    let others = String::from_iter((0..other_rows).map(|nth| format!("other-{nth},0.5\n")));
+    stage.run(5_000);
+    let [backup, _] = ["loosened,0.1\ntightened,0.1", "loosened,0.9\ntightened,0.01"].map(|rows| {
+        apply_rows(&mut stage, &format!("{others}same,0.1\n{rows}"));
+        stage.run(3_000);
+        stage.back_up()
+    });
+    stage.restore(backup);
+    stage.run(8_000);
+    for _ in 0..restarts {
+        stage.restart(1);
+        stage.run(3_000);
+    }
+    ["loosened", "same", "tightened"].iter().for_each(|key| stage.set(1, key, [1_000, 200]));
+    stage.run(10_000);
+    let paged = stage.changes.iter().filter(|it| it.incident.is_some()).map(|it| it.group.0[0].1.clone());
+    Vec::from_iter(std::collections::BTreeSet::from_iter(paged))
+}
+
+#[test]
+fn a_key_does_not_page_by_a_restored_row_after_its_only_site_has_restarted() {
+    for restarts in 0..3 {
+        assert_eq!(paged_by_lost_rows(10, restarts), ["same", "tightened"], "after {restarts} restarts");
+    }
+}
+
+/// See journal/bugs/restored-row-pages-falsely.md. The first case is the control.
 #[test]
 #[should_panic(expected = "it pages by the lost row after 1 restarts")]
-fn a_key_does_not_page_by_a_restored_row_after_its_only_site_has_restarted() {
+fn a_key_does_not_page_by_a_restored_row_of_a_table_that_is_too_large_for_sites_to_save() {
     for restarts in 0..2 {
-        let mut stage = Stage::keyed(1, OWN_LIMITS);
-        stage.run(5_000);
-        let [backup, _] = ["solo,0.1", "solo,0.9"].map(|rows| {
-            apply_rows(&mut stage, rows);
-            stage.run(3_000);
-            stage.back_up()
-        });
-        stage.restore(backup);
-        stage.run(8_000);
-        (0..restarts).for_each(|_| stage.restart(1));
-        stage.set(1, "solo", [1_000, 200]);
-        stage.run(10_000);
-        assert!(!stage.has_paged(), "it pages by the lost row after {restarts} restarts");
+        let paged = paged_by_lost_rows(50_000, restarts);
+        assert!(paged.contains(&"same".into()), "{paged:?}");
+        assert!(!paged.contains(&"loosened".into()), "it pages by the lost row after {restarts} restarts");
     }
+}
+
+#[test]
+fn a_limit_that_was_tightened_while_its_site_was_down_pages_after_a_restore_and_a_restart() {
+    let mut stage = Stage::keyed(1, OWN_LIMITS);
+    stage.run(5_000);
+    apply_rows(&mut stage, "solo,0.9");
+    stage.run(3_000);
+    stage.stop(1);
+    apply_rows(&mut stage, "solo,0.1");
+    stage.run(3_000);
+    stage.restart(1);
+    stage.run(3_000);
+    let backup = stage.back_up();
+    apply_rows(&mut stage, "solo,0.1\nanother,0.9");
+    stage.run(3_000);
+    stage.restore(backup);
+    stage.restart(1);
+    stage.run(8_000);
+    stage.set(1, "solo", [1_000, 200]);
+    stage.run(3_000);
+    assert_eq!(stage.answer_for("solo"), Some("FIRING"));
 }

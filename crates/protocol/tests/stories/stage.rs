@@ -181,6 +181,7 @@ pub struct Stage {
     /// The epoch and the edition on each site's disk.
     pub witnessed: [Epoch; 3],
     editions: [Option<Edition>; 3],
+    limits: [Arc<site::FollowedLimits>; 3],
     /// The name of each site's log.
     pub logs: [LogId; 3],
     /// The most that a coordinator has done for one report, and in one step.
@@ -288,6 +289,7 @@ impl Stage {
             installs: 0,
             witnessed: Default::default(),
             editions: Default::default(),
+            limits: Default::default(),
             logs: [LogId(7); 3],
             work_of_report: Work::default(),
             work_of_step: Work::default(),
@@ -429,6 +431,7 @@ impl Stage {
             term: self.store.term,
             rules: self.store.rules.set.clone(),
         });
+        self.sites[site].recall_limits(self.limits[site].clone());
         let now = self.now();
         (1..=30).rev().filter(|_| replays).for_each(|age| self.seal_at(site..=site, now, now.tick() - age));
         self.redial(site);
@@ -681,6 +684,9 @@ impl Stage {
                 }
                 if let site::Output::SaveEdition(edition) = output {
                     self.editions[site] = Some(edition);
+                }
+                if let site::Output::SaveLimits(limits) = &output {
+                    self.limits[site] = Arc::clone(limits);
                 }
                 if let site::Output::Reserve(_, keys) = &output {
                     self.reserved = Arc::clone(keys);

@@ -121,6 +121,42 @@ async fn the_runbook_restores_three_members_of_etcd_with_tables_namespaces_and_a
 }
 
 #[tokio::test]
+async fn a_site_that_has_restarted_still_disputes_a_restored_row() {
+    let rules = "fields = { customer.type = 'string', x.type = 'number' }\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\n\
+                 by = ['customer']\nwindow = '1h'\ntable = 't'\nabove = { column = 'most', default = 100 }";
+    let mut cluster = Cluster::start(Spec::new(BINARY, rules, 2)).await.unwrap();
+    let (store, backup) = (cluster[COORDINATOR].entry.data.join("store.redb"), cluster.dir().join("backup"));
+    let client = client(&cluster.urls(Role::Coordinator));
+    let apply =
+        async |rows: &str| client.apply_table("t", format!("customer,most\n{rows}").into(), false).await;
+    apply("same,10\nloosened,10").await.unwrap();
+    cluster[COORDINATOR].kill();
+    fs::copy(&store, &backup).unwrap();
+    cluster.restart(COORDINATOR).await.unwrap();
+    until(&cluster, "r", "status", "SAFE").await;
+    apply("same,10\nloosened,777.7").await.unwrap();
+    witness(&cluster, [0, 1]).await;
+    let file = cluster[Node::Site(0)].entry.data.join("limits");
+    let has_saved =
+        async || fs::read(&file).ok()?.windows(8).any(|it| it == 777.7_f64.to_le_bytes()).then_some(());
+    wait_until("the site has saved the limit", PATIENCE, has_saved).await.unwrap();
+
+    cluster[COORDINATOR].kill();
+    fs::copy(&backup, &store).unwrap();
+    cluster.restart(Node::Site(0)).await.unwrap();
+    cluster.restart(COORDINATOR).await.unwrap();
+    until(&cluster, "r", "reason_code", "store_behind").await;
+    send(&cluster, 0, json!([{ "customer": "same", "x": 50 }, { "customer": "loosened", "x": 50 }])).await;
+    let group = async |name| cluster.get(COORDINATOR, &format!("/v1/rules/r/group?customer={name}")).await;
+    wait_until("a key pages", PATIENCE, async || group("same").await?["incident"]["id"].as_u64())
+        .await
+        .unwrap();
+    let loosened =
+        wait_until("the other is served", PATIENCE, async || group("loosened").await).await.unwrap();
+    assert!(loosened["status"] == "UNCERTAIN" && loosened["incident"].is_null(), "{loosened}");
+}
+
+#[tokio::test]
 async fn a_store_that_has_lost_an_accepted_loss_is_behind_until_its_cuts_name_that_again() {
     let mut cluster = Cluster::start(Spec::new(BINARY, BUSY, 2)).await.unwrap();
     until(&cluster, "busy", "status", "SAFE").await;

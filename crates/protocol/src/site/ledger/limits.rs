@@ -82,6 +82,15 @@ impl KnownLimits {
         }
     }
 
+    pub fn followed(&self) -> Option<&OwnLimits> {
+        self.followed.as_deref()
+    }
+
+    /// Takes the `saved` ones for those that it has followed, unless it remembers better.
+    pub fn recall(&mut self, saved: impl FnOnce() -> Option<OwnLimits>) {
+        self.followed = self.followed.take().or_else(|| saved().map(Arc::new));
+    }
+
     /// Whether a key could be across its limit, and not across the one that the site has followed.
     pub fn is_tighter_than_followed(&self, id: KeyId) -> bool {
         let of = |limits: &OwnLimits| limits.get(id).map_or(self.default, |own| own.limit);

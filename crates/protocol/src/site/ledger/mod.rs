@@ -3,6 +3,7 @@
 mod book;
 mod choice;
 mod credit;
+mod followed;
 mod ids;
 mod kept;
 mod limits;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
+pub use self::followed::FollowedLimits;
 use self::ids::KeyIds;
 use self::sender::{Sender, Source};
 use super::history::{self, History};
@@ -57,6 +59,8 @@ pub(super) enum Urgency {
 pub(super) struct Ledgers {
     pub bounds: Bounds,
     pub workers: Workers,
+    /// Those that were last given to be saved.
+    pub saved_limits: Arc<FollowedLimits>,
     /// The last tick that was sealed.
     sealed: Option<Tick>,
     /// How many streams this process has started.
@@ -167,7 +171,9 @@ impl Ledgers {
                         .or_else(|| like.clone().find(|it| is_mirrored(it)).cloned())
                         .or(old)
                         .or_else(|| like.next().cloned());
-                    Sender::new(rule, order, self.starts - 1, earlier)
+                    let mut sender = Sender::new(rule, order, self.starts - 1, earlier);
+                    sender.book.chooser.limits.recall(|| self.saved_limits.of(rule, order.terms.hashing));
+                    sender
                 }
             };
             sender.follow(order);
@@ -199,6 +205,15 @@ impl Ledgers {
                 }
             }
         }
+    }
+
+    /// The limits that its streams to the leader have followed, if those have yet to be saved.
+    pub fn take_limits_to_save(&mut self) -> Option<Arc<FollowedLimits>> {
+        let followed = self.running(None).filter_map(|it| {
+            Some((it.rule().fingerprint, it.sender.terms.hashing, it.sender.book.chooser.limits.followed()?))
+        });
+        self.saved_limits = Arc::new(self.saved_limits.updated(followed.collect())?);
+        Some(Arc::clone(&self.saved_limits))
     }
 
     /// Whether its new streams have so much to restate that a plain rule's answer should not wait for them.
