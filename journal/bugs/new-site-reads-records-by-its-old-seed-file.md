@@ -1,6 +1,6 @@
 # A new site read records by its old seed file
 
-**Fixed.** It asks the coordinators for the running rules first.
+**Partly fixed.** It asks the coordinators for the running rules first.
 
 Found by the outside review of ff81bee6, as `new_site_reads_records_by_its_old_seed_file`.
 

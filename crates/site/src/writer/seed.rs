@@ -11,9 +11,9 @@ use safezone_rules::RuleSet;
 
 use super::Writer;
 use super::room::LOG_DIR;
-use crate::known_rules;
 use crate::log::format::Contents;
-use crate::log::{Misread, Segment};
+use crate::log::{Misread, Place, Segment};
+use crate::{known_rules, lock};
 
 impl Writer {
     /// Goes on as if it had been started with these rules, unless a coordinator has admitted the site meanwhile.
@@ -37,7 +37,19 @@ impl Writer {
 
     /// Reads the log again for the fleet's rules, without the fields that were read otherwise than by those.
     pub fn replace_seed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
-        for seed in logged_rule_sets(&self.data)? {
+        let seeds = logged_rule_sets(&self.data)?;
+        // Every sum has the weights in it, so no rule can do without them as it can without a field.
+        if seeds.last().is_some_and(|seed| seed.weight_field() != rules.weight_field()) {
+            tracing::warn!(
+                "the fleet has another weight_field, so the true counts of the records so far are lost"
+            );
+            let tick = {
+                let core = lock(&self.shared.core);
+                core.now().tick().max(core.sequencer.open_tick())
+            };
+            self.state.save(|state| state.note_loss(Place { tick, position: 0 }))?;
+        }
+        for seed in seeds {
             let fields = seed.fields_read_otherwise_by(&rules);
             if !fields.is_empty() {
                 tracing::warn!(
@@ -54,13 +66,14 @@ impl Writer {
     }
 }
 
+/// Each once, in the order in which they were last used.
 fn logged_rule_sets(data: &Path) -> io::Result<Vec<RuleSet>> {
     let (mut buffer, mut sets) = (Vec::new(), Vec::<RuleSet>::new());
     for segment in Segment::list(&data.join(LOG_DIR))? {
         segment.read(&mut buffer)?;
-        let header =
-            Contents::parse(&buffer).header.filter(|it| sets.iter().all(|set| set.source() != it.source));
-        sets.extend(header.and_then(|header| RuleSet::parse(header.source).ok()));
+        let Some(header) = Contents::parse(&buffer).header else { continue };
+        let known = sets.iter().position(|set| set.source() == header.source).map(|nth| sets.remove(nth));
+        sets.extend(known.or_else(|| RuleSet::parse(header.source).ok()));
     }
     Ok(sets)
 }

@@ -286,6 +286,23 @@ async fn a_new_site_that_reached_no_coordinator_reports_no_field_that_its_file_h
     expect_a_lacking_field_and_no_incident(&cluster).await;
 }
 
+#[tokio::test]
+async fn a_new_site_that_reached_no_coordinator_is_not_safe_over_records_that_its_file_has_not_weighed() {
+    let unweighted = "window = '1h'\n[[rule]]\nname = 'r'\nvalue = 'count()'\nabove = 100\n";
+    let mut cluster =
+        Cluster::lay_out(Spec::new(BINARY, format!("weight_field = 'w'\n{unweighted}"), 1)).unwrap();
+    let old = cluster.dir().join("old.toml");
+    std::fs::write(&old, unweighted).unwrap();
+    *cluster[SITE].entry.argv.iter_mut().skip_while(|it| *it != "--config").nth(1).unwrap() =
+        old.display().to_string();
+    cluster.restart(SITE).await.unwrap();
+    answer(post(&cluster, "/v1/records").body(r#"{"w": 900}"#)).await;
+    cluster.restart(COORDINATOR).await.unwrap();
+    let is_judged = |it: &Value| it["status"] != "UNCERTAIN" || it["reason_code"] == "lost_input";
+    let judged = async || cluster.get(COORDINATOR, "/v1/rules/r").await.filter(is_judged);
+    assert_eq!(wait_until("the site has reported", PATIENCE, judged).await.unwrap()["status"], "UNCERTAIN");
+}
+
 async fn expect_a_lacking_field_and_no_incident(cluster: &Cluster) {
     let is_judged = |it: &Value| it["status"] == "FIRING" || it["reason_code"] == "lacks_field";
     let judged = async || cluster.get(COORDINATOR, "/v1/rules/r").await.filter(is_judged);

@@ -61,6 +61,26 @@ fn a_field_that_an_old_seed_has_misread_is_lacking_and_the_others_count() {
     }
 }
 
+#[test]
+fn records_that_an_old_seed_has_weighed_otherwise_are_lost_input_for_one_window() {
+    let fleets = || safezone_rules::RuleSet::parse(&format!("weight_field = 'w'\n{MEAN_OF_X}")).unwrap();
+    for has_records in [false, true] {
+        let mut site = Site::new(MEAN_OF_X);
+        if has_records {
+            site.take(r#"{"w": 100, "x": 20}"#);
+        }
+        site.pass(100);
+        site.writer.correct_seed(fleets().into()).unwrap();
+        site.take(r#"{"w": 100, "x": 20}"#);
+        for _ in 0..2 {
+            assert_eq!(site.window().1, has_records.then_some(safezone_protocol::Caveat::LostInput));
+            site.restart();
+        }
+        site.pass(6 * super::MINUTE_MS);
+        assert_eq!(site.window().1, None);
+    }
+}
+
 /// The edit was made before this record came. See journal/bugs/new-site-reads-records-by-its-old-seed-file.md.
 #[test]
 #[should_panic(expected = "it counts what it has read by the old path")]
