@@ -1,7 +1,7 @@
 //! A leader that cannot reach its receivers gives way to a standby that can.
 //!
 //! It first asks the standbys, through a note in the store, how many receivers they can reach. So a receiver that is
-//! simply down ends no term.
+//! simply down ends no term. A standby reads the other answers too, and lets one that reaches more stand first.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +58,8 @@ impl Reach {
     pub async fn run(self, source: Arc<impl Source>) {
         let (mut answered, mut gave_way) = (Question::default(), None::<Instant>);
         let mut last_trouble = Instant::now();
+        // This standby's last answer, and until when another's may outdo it.
+        let mut contest = None::<(usize, Instant)>;
         loop {
             if self.is_cut_off(SUSPECT_MS) {
                 last_trouble = Instant::now();
@@ -68,7 +70,15 @@ impl Reach {
                 let question: Question = read(&*source, QUESTION).await;
                 if question.0 == term && question != answered {
                     (answered, last_trouble) = (question, Instant::now());
-                    write(&*source, &answer_name(self.probe().await), question).await;
+                    let own = self.probe().await;
+                    write(&*source, &answer_name(own), question).await;
+                    contest = Some((own, answer_deadline(&*source)));
+                }
+                if let Some((own, _)) = contest.filter(|(_, until)| Instant::now() < *until)
+                    && self.better_answer(&*source, answered, own).await.is_some()
+                    && source.in_office().is_none()
+                {
+                    source.give_way().await;
                 }
                 sleep(LISTEN_EVERY).await;
                 continue;
@@ -104,29 +114,40 @@ impl Reach {
     /// Whether some standby can reach more receivers than this leader.
     async fn is_outdone(&self, source: &impl Source, term: Term) -> bool {
         let question = (term, now().steady_ms);
-        let round_trips = Duration::from_millis(ANSWER_ROUND_TRIPS * source.extra_round_trip_ms());
-        let deadline = Instant::now() + ANSWER_WITHIN + round_trips;
+        let deadline = answer_deadline(source);
         let ((), own) = tokio::join!(write(source, QUESTION, question), self.probe());
-        let all = (usize::from(!self.alertmanagers.is_empty()) + self.webhooks.len()) * Access::Open as usize;
         while Instant::now() < deadline {
-            for reach in own + 1..=all {
-                // A receiver that is slow, or has just come back, may answer only the later probe. So the leader
-                // must have heard nothing from it all along, and has the last word.
-                if read::<Question>(source, &answer_name(reach)).await == question {
-                    return self.is_cut_off(now().steady_ms - question.1)
-                        && self.is_still_short_of(reach).await
-                        && source.leading() == Some(term);
-                }
+            // A receiver that is slow, or has just come back, may answer only the later probe. So the leader
+            // must have heard nothing from it all along, and has the last word.
+            if let Some(reach) = self.better_answer(source, question, own).await {
+                return self.is_cut_off(now().steady_ms - question.1)
+                    && self.is_still_short_of(reach).await
+                    && source.leading() == Some(term);
             }
             sleep(LOOK_EVERY).await;
         }
         false
     }
 
+    /// A score above this coordinator's `own` with which a standby has answered the question.
+    async fn better_answer(&self, source: &impl Source, question: Question, own: usize) -> Option<usize> {
+        let all = (usize::from(!self.alertmanagers.is_empty()) + self.webhooks.len()) * Access::Open as usize;
+        for reach in own + 1..=all {
+            if read::<Question>(source, &answer_name(reach)).await == question {
+                return Some(reach);
+            }
+        }
+        None
+    }
+
     /// Probes again, but does not wait a second time for a receiver that hangs.
     async fn is_still_short_of(&self, reach: usize) -> bool {
         !tokio::time::timeout(2 * LOOK_EVERY, self.probe()).await.is_ok_and(|own| own >= reach)
     }
+}
+
+fn answer_deadline(source: &impl Source) -> Instant {
+    Instant::now() + ANSWER_WITHIN + Duration::from_millis(ANSWER_ROUND_TRIPS * source.extra_round_trip_ms())
 }
 
 async fn write(source: &impl Source, name: &str, question: Question) {

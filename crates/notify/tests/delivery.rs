@@ -57,7 +57,10 @@ struct Store {
     /// Whether it keeps a leader waiting that reads all of a note that is large, or asks for a group's counts.
     holds_large_notes: AtomicBool,
     holds_lookups: AtomicBool,
+    /// The leader has given way.
     gave_way: tokio::sync::Notify,
+    /// The standbys that have, by the terms that they were started with.
+    stood_back: Mutex<HashSet<u64>>,
     changes: Mutex<Vec<Arc<Change>>>,
     stored: Mutex<Option<Stored>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
@@ -139,7 +142,10 @@ impl Source for Leader {
     }
 
     async fn give_way(&self) {
-        self.store.gave_way.notify_one();
+        match self.in_office() {
+            Some(_) => self.store.gave_way.notify_one(),
+            None => _ = self.store.stood_back.lock().unwrap().insert(self.term.0),
+        }
     }
 
     fn fleet(&self) -> String {
@@ -548,6 +554,28 @@ async fn a_leader_that_cannot_reach_its_receiver_gives_way_only_to_a_standby_tha
 
     store.start(Term(0), &paging_at(&Receiver::start().await.url));
     timeout(10 * PATIENCE, store.gave_way.notified()).await.expect("it gives way");
+}
+
+#[tokio::test]
+async fn a_standby_that_cannot_reach_the_receiver_stands_back_only_for_one_that_can() {
+    let (store, (_hung, hung_url)) = (Arc::new(Store::default()), listen().await);
+    store.elect(&paging_at(&hung_url));
+    store.start(Term(7), &paging_at(&hung_url));
+    let has_answered = || store.saved.lock().unwrap().contains_key("reach/answer/0");
+    while !has_answered() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    tokio::time::sleep(PATIENCE).await;
+    assert!(store.stood_back.lock().unwrap().is_empty(), "the receiver is simply down");
+
+    store.start(Term(8), &paging_at(&Receiver::start().await.url));
+    let stands_back = async {
+        while store.stood_back.lock().unwrap().is_empty() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(30 * PATIENCE, stands_back).await.expect("it stands back");
+    assert_eq!(*store.stood_back.lock().unwrap(), HashSet::from([7]));
 }
 
 #[tokio::test]

@@ -169,6 +169,20 @@ fn a_rule_that_has_no_value_for_a_while_goes_on_firing_afterward() {
 }
 
 #[test]
+fn a_standby_that_cannot_page_lets_the_other_take_over_and_stands_if_that_is_gone() {
+    for (is_other_gone, within_ms, successor) in [(false, 1_000, "c2 leads"), (true, 2_500, "c1 leads")] {
+        let mut stage = Stage::settled(3);
+        stage.give_way(1);
+        assert!(!stage.run(300).contains("leads") && stage.is_serving());
+        stage.give_way(0);
+        stage.dead = is_other_gone.then_some(2);
+        let transcript = stage.run(within_ms);
+        assert!(transcript.contains(successor), "{transcript}");
+        assert!(!stage.run(10_000).contains("leads"));
+    }
+}
+
+#[test]
 fn a_leader_that_cannot_page_is_replaced_within_a_second_and_stands_again_only_if_nobody_else_does() {
     for (coordinators, within_ms, successor) in [(3, 1_000, "c1 leads"), (1, 2_000, "c0 leads")] {
         let mut stage = Stage::settled(coordinators);

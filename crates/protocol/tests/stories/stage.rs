@@ -546,6 +546,12 @@ impl Stage {
         (&mut self.coordinators[0], now)
     }
 
+    /// Tells a coordinator that another could page where it cannot.
+    pub fn give_way(&mut self, id: usize) {
+        let now = self.now().on_a_right_clock();
+        self.coordinators[id].give_way(now);
+    }
+
     /// Has the first coordinator change the fleet.
     pub fn edit_fleet(&mut self, edit: impl FnOnce(&mut Fleet)) {
         let mut fleet = Fleet { version: self.store.fleet.version + 1, ..Fleet::clone(&self.store.fleet) };
