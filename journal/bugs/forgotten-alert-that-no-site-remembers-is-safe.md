@@ -1,12 +1,29 @@
 # An alert that a restored store has forgotten can be SAFE if the sites do not remember it
 
-**Limit.** The bound of 2 kB is gone: after [a witnessed restore](../witnessed-epochs.md), every plain rule, every stored alert and every key that the sites still push is unknown, as `none_of_many_forgotten_alerts_is_safe` shows.
+**Partly fixed.** The bound of 2 kB is gone: after [a witnessed restore](../witnessed-epochs.md), every plain rule, every stored alert and every key that the sites still push is unknown, as `none_of_many_forgotten_alerts_is_safe` shows.
 A restore that too few sites witness is byte for byte a long stop, and cannot be decided.
 
 At first a key that the backup lacks was known only because the sites still pushed it, so it was SAFE if they had restarted too. Under a rule with `recover_at`, sites now state every key after a restore,
 and no key is SAFE until they have: `a_forgotten_key_is_not_safe_although_every_site_has_restarted`. That costs a spell of pushing, and makes a key unknown that lies between the two limits and never fired.
 
-Two cases are left when the sites have restarted too. A key that only `keep_firing_for` held looks like any calm key. And a site with more keys than it may push states only those near the limit; that one could be mended by saving the pushed keys.
+## A site with more keys than it may push
+
+**How it showed.** Its credit went to the heaviest and the oldest keys. A light one between the two limits was left out, and was SAFE once the sites had stopped pushing. At 800 sites that takes about 33,000 keys at one.
+
+**Fix.** While a site pushes every key of a mean or a ratio, those that are beyond `recover_at` there have the first claim to half of its credit. It needs no memory for that, and the wire is as it was.
+The test is `a_forgotten_key_is_not_safe_although_its_site_has_more_keys_than_it_may_push`.
+
+**Cost.** For those few seconds, made-up keys that fail can take that half from heavy healthy ones, which are then UNCERTAIN.
+
+**What failed.** That was meant to mend every such key, since one that is beyond `recover_at` over all sites is so at one of them. But a key that is healthy at a second such site is left out there, and still ends as SAFE.
+By reading, the leader takes its past for settled before that site's sums of it have come. `a_forgotten_key_is_not_safe_although_it_is_healthy_at_a_site_with_more_keys_than_it_may_push` is expected to fail.
+Totals are not mended either, nor is a `recover_at` from a table, of which sites are not told.
+
+## A key that only `keep_firing_for` held
+
+After its sites' restart it looks like any calm key, to every node. [Doubting all calm keys for that long](mended-store-drops-a-key-that-keeps-firing.md) was built, and taken out because it made true answers late.
+Sites could instead save the keys that the leader has named. But they are not told which of those fire, so each change of that set would have to reach every site's disk, in storms too. That was not built.
+`no_key_is_safe_after_a_restore_until_keep_firing_for_has_passed_although_no_site_remembers_it` is expected to fail.
 
 ## Before that
 

@@ -1,10 +1,10 @@
 //! A restored store calls nothing SAFE that it cannot know to be, and still pages for what it can.
 
 use safezone_protocol::store::Stored;
-use safezone_protocol::{Edition, Status, Tick};
+use safezone_protocol::{Bounds, Edition, Epoch, Status, Tick};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
-use crate::stage::{KEYED_CONFIG, Stage};
+use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config};
 
 /// A store has just been restored, whose members have all been replaced since the backup. They have not heard of that.
 fn restored_over_replaced_sites() -> Stage {
@@ -206,4 +206,102 @@ fn a_site_that_was_down_at_the_backup_and_is_late_after_the_restore_pages_nobody
         stage.run(40_000);
         assert!(stage.has_paged());
     }
+}
+
+/// See journal/bugs/restore-revives-finished-alert.md. The first case is the control.
+#[test]
+#[should_panic(expected = "the finished alert fires again with 1 witnesses")]
+fn a_backup_from_during_an_incident_does_not_make_it_fire_again_although_only_one_site_witnesses_that() {
+    for witnesses in [2, 1] {
+        let mut stage = Stage::with_config(1, &config("10s", "recover_at = 0.95"));
+        (stage.keeps_marks, stage.windows[1]) = (true, SKEWED);
+        assert!(stage.run(10_000).contains("FIRING"));
+        let backup = stage.back_up();
+        stage.windows[1] = CALM;
+        assert!(stage.run(10_000).contains("SAFE"));
+        // An entropy of 0.88 is between the two limits.
+        stage.windows = [[70_000, 30_000]; 3];
+        stage.run(60_000);
+        stage.witnessed[witnesses..].fill(Epoch(0));
+        (0..3).for_each(|site| stage.restart(site));
+        stage.restore(backup);
+        let transcript = stage.run(10_000);
+        assert!(!transcript.contains("FIRING"), "the finished alert fires again with {witnesses} witnesses");
+    }
+}
+
+/// See journal/bugs/restoring-labels-pages.md. The first case is the control.
+#[test]
+#[should_panic(expected = "a healthy total pages over the 1 sites that the backup has")]
+fn a_backup_that_lacks_some_of_a_rules_sites_pages_for_no_healthy_total() {
+    let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nwindow = '10s'\nbelow = 250\n\
+                sites = \"region == 'eu'\"";
+    let label = |stage: &mut Stage, count: usize| {
+        stage.edit_fleet(|fleet| {
+            fleet.sites[..count].iter_mut().for_each(|it| _ = it.labels.insert("region".into(), "eu".into()));
+        });
+        stage.run(20_000);
+    };
+    for labelled in [3, 1] {
+        let mut stage = Stage::with_config(1, rule);
+        (stage.keeps_marks, stage.windows) = (true, [[100, 600]; 3]);
+        stage.run_to(5.0);
+        label(&mut stage, labelled);
+        let backup = stage.back_up();
+        // The traffic spreads over all three.
+        label(&mut stage, 3);
+        stage.windows = [[100, 200]; 3];
+        stage.run(20_000);
+        assert!(!stage.has_paged());
+        stage.restore(backup);
+        stage.run(200_000);
+        assert!(!stage.has_paged(), "a healthy total pages over the {labelled} sites that the backup has");
+    }
+}
+
+/// Two light keys have fired since the backup, and only `recover_at` holds them. One is at a single site, and the other is
+/// healthy at a second. Each site may state 64 keys, and has so many `others`, which are heavier. Gives what first ends their doubt.
+fn answers_for_forgotten_keys(others: usize) -> [Option<&'static str>; 2] {
+    let bounds = Bounds { statements: 300, ..Bounds::default() };
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}recover_at = 0.05"));
+    stage.set_bounds(bounds);
+    stage.keeps_marks = true;
+    for (site, nth) in (0..3).flat_map(|site| (0..others).map(move |nth| (site, nth))) {
+        stage.set(site, &format!("other-{nth}"), [50_000, 0]);
+    }
+    stage.run_to(5.0);
+    let backup = stage.back_up();
+    stage.set(0, "spread", [1_000, 0]);
+    for errors in [400, 60] {
+        stage.set(1, "solo", [1_000, errors]);
+        stage.set(1, "spread", [1_000, 2 * errors]);
+        stage.run(4_000);
+    }
+    let keys = ["solo", "spread"];
+    assert_eq!(keys.map(|key| stage.answer_for(key)), [Some("FIRING"); 2]);
+    (0..3).for_each(|site| stage.restart(site));
+    stage.restore(backup);
+    stage.set_bounds(bounds);
+    let mut answers = [None; 2];
+    for _ in 0..300 {
+        stage.run(100);
+        for (first, key) in answers.iter_mut().zip(keys) {
+            *first = first.or(stage.answer_for(key).filter(|it| *it != "UNCERTAIN"));
+        }
+    }
+    assert_eq!(stage.answer_for("other-0"), Some("SAFE"));
+    answers
+}
+
+#[test]
+fn a_forgotten_key_is_not_safe_although_its_site_has_more_keys_than_it_may_push() {
+    assert_eq!(answers_for_forgotten_keys(10), [None; 2]);
+    assert_eq!(answers_for_forgotten_keys(1_000)[0], None);
+}
+
+/// See journal/bugs/forgotten-alert-that-no-site-remembers-is-safe.md.
+#[test]
+#[should_panic(expected = "left: Some(\"SAFE\")")]
+fn a_forgotten_key_is_not_safe_although_it_is_healthy_at_a_site_with_more_keys_than_it_may_push() {
+    assert_eq!(answers_for_forgotten_keys(1_000)[1], None);
 }
