@@ -19,7 +19,8 @@ const ALONE: Duration = Duration::from_millis(SLOW_MS);
 /// Once pages have waited for this long, as many may be open as the receiver has taken in this time.
 const LATELY: Duration = Duration::from_millis(SLOW_MS / 2);
 
-/// A receiver that fails one of several requests may take only one at a time, and gets them so for this long.
+/// A receiver that fails one of several requests, or is no faster for having several, may work on only one at a time. It gets
+/// them so for this long.
 const SINGLY_FOR: Duration = Duration::from_secs(60);
 
 /// Requests that hang never reach this, as each is given up in its time. A queue at a slow receiver can.
@@ -38,6 +39,9 @@ pub(crate) struct Patience {
     last_took: Option<Duration>,
     /// When the last few pages were taken.
     taken: VecDeque<Instant>,
+    /// About how long a page takes that leaves beside no other, and how many have been taken since the last of those.
+    alone_takes: Option<Duration>,
+    overlapped: usize,
     behind_since: Option<Instant>,
     singly_until: Option<Instant>,
 }
@@ -46,6 +50,7 @@ pub(crate) struct Patience {
 struct Times {
     left: Instant,
     given_up: Instant,
+    is_alone: bool,
 }
 
 impl Patience {
@@ -92,28 +97,45 @@ impl Patience {
 
     /// When to give up a request that has left by `now`. It can become later.
     pub fn deadline(&mut self, request: u64, now: Instant) -> Instant {
-        self.open
-            .entry(request)
-            .or_default()
-            .get_or_insert(Times { left: now, given_up: now + TIMEOUT })
-            .given_up
+        let is_alone = self.open.values().flatten().all(|it| now >= it.left + ALONE);
+        let times = Times { left: now, given_up: now + TIMEOUT, is_alone };
+        self.open.entry(request).or_default().get_or_insert(times).given_up
     }
 
     /// A receiver that works on one request at a time only now begins on the next, so the later ones' time starts afresh.
     pub fn close(&mut self, request: u64, outcome: Outcome, now: Instant) {
         let times = self.open.remove(&request).flatten();
         if outcome == Outcome::Taken {
-            self.taken.push_front(now);
-            self.taken.truncate(SIDE_BY_SIDE_MAX);
+            self.note_taken(times, now);
         }
         let may_be_overloaded = matches!(outcome, Outcome::Unavailable | Outcome::Refused(500..));
-        if may_be_overloaded && self.width(now) > 1 && !self.open.is_empty() {
+        if (may_be_overloaded || self.only_queues()) && self.width(now) > 1 && !self.open.is_empty() {
             self.singly_until = Some(now + SINGLY_FOR);
         }
         if outcome != Outcome::TimedOut {
             self.last_took = times.map(|it| now - it.left).or(self.last_took);
             self.open.range_mut(request..).flat_map(|(_, it)| it).for_each(|it| it.given_up = now + TIMEOUT);
         }
+    }
+
+    fn note_taken(&mut self, times: Option<Times>, now: Instant) {
+        self.taken.push_front(now);
+        self.taken.truncate(SIDE_BY_SIDE_MAX);
+        self.overlapped += 1;
+        if let Some(took) = times.filter(|it| it.is_alone).map(|it| now - it.left) {
+            (self.alone_takes, self.overlapped) = (Some((self.alone_takes.unwrap_or(took) + took) / 2), 0);
+        }
+    }
+
+    /// Whether the last answers have come about as far apart as single ones do, although several requests are open. The longest
+    /// interval is left out, since any receiver can stall once.
+    fn only_queues(&self) -> bool {
+        let intervals = || self.taken.iter().zip(self.taken.iter().skip(1)).map(|(at, before)| *at - *before);
+        let usual = (intervals().sum::<Duration>() - intervals().max().unwrap_or_default())
+            .div_f32((SIDE_BY_SIDE_MAX - 2) as f32);
+        self.overlapped >= SIDE_BY_SIDE_MAX
+            && self.open.len() > 1
+            && self.alone_takes.is_some_and(|alone| usual >= alone * 3 / 4)
     }
 }
 
@@ -140,6 +162,11 @@ mod tests {
     /// One rule's backlog goes for 10 s to a receiver that takes `each_ms` over a page, and has so many `workers`.
     /// Gives how many it takes, and the most that are open.
     fn work_off(each_ms: u64, workers: usize) -> (usize, usize) {
+        work_off_after(0, each_ms, workers)
+    }
+
+    /// The same, but open requests count only after so long.
+    fn work_off_after(after_ms: u64, each_ms: u64, workers: usize) -> (usize, usize) {
         let (start, mut patience) = (Instant::now(), Patience::default());
         let (mut queue, mut taken, mut most) = (VecDeque::new(), 0, 0);
         for now in (0..10_000).map(|ms| start + Duration::from_millis(ms)) {
@@ -153,7 +180,9 @@ mod tests {
                 patience.deadline(request, now);
                 queue.push_back((request, each_ms));
             }
-            most = most.max(queue.len());
+            if now >= start + Duration::from_millis(after_ms) {
+                most = most.max(queue.len());
+            }
             queue.iter_mut().take(workers).for_each(|(_, left_ms)| *left_ms -= 1);
         }
         (taken, most)
@@ -178,6 +207,25 @@ mod tests {
             let (_, most) = work_off(each_ms, 1);
             assert!(most == 1 || most as u64 * each_ms < SLOW_MS, "{most} pages of {each_ms} ms");
         }
+    }
+
+    /// What is queued there would hold up another rule's page if the receiver slowed down.
+    #[test]
+    fn only_a_receiver_that_is_faster_for_several_requests_goes_on_getting_them() {
+        for each_ms in [5, 30, 100] {
+            assert_eq!(work_off_after(2000, each_ms, 1).1, 1, "with pages of {each_ms} ms");
+            for workers in [2, 4, usize::MAX] {
+                let most = work_off_after(2000, each_ms, workers).1;
+                assert_eq!(most, SIDE_BY_SIDE_MAX, "with pages of {each_ms} ms and {workers} workers");
+            }
+        }
+    }
+
+    /// See journal/bugs/storm-queues-before-another-rules-page.md.
+    #[test]
+    #[should_panic(expected = "pages are queued there")]
+    fn a_receiver_with_one_worker_never_has_a_second_page_of_a_storm_queued() {
+        assert_eq!(work_off(30, 1).1, 1, "pages are queued there");
     }
 
     #[test]

@@ -260,7 +260,7 @@ impl Lane {
             pages.extend(later.take_while(may_join).cloned());
             (self.set_aside, self.passed) = (self.set_aside + pages.len() - 1, pages[pages.len() - 1].number);
         }
-        self.open.begin(now_ms, &pages, attempt);
+        self.open.begin(now_ms, &pages, Attempt { deliveries, ..attempt });
         self.before_shedding.take_if(|_| is_ready(&pages[0], Way::InOrder));
         self.ahead = self.ahead.split_off(&(self.passed + 1));
         for (_, page) in self.pages.range(passed + 1..self.passed + 1) {
@@ -340,7 +340,8 @@ impl Lane {
             page = set_aside(0)?;
         }
         let page = page.clone();
-        let attempt = Attempt { is_again: page.number <= self.passed, is_check: which == Try::Check };
+        let (is_again, is_check) = (page.number <= self.passed, which == Try::Check);
+        let attempt = Attempt { is_again, is_check, ..Attempt::default() };
         if page.number > self.passed {
             self.set_aside += self.pages.range(self.passed + 1..=page.number).count();
             self.passed = page.number;

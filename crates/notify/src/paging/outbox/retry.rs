@@ -41,6 +41,8 @@ pub(super) enum Try {
 pub(super) struct Attempt {
     pub is_again: bool,
     pub is_check: bool,
+    /// How many pages of any rule the receiver had taken when it left.
+    pub deliveries: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -129,10 +131,15 @@ impl Retry {
             // A request that left beside the first failure does not end the oldest page's time alone.
             self.is_down = !is_refusal || (self.is_down && self.patient_until_ms.is_some());
         } else if self.hangs && deliveries > self.deliveries {
-            self.pause_ms = (2 * self.pause_ms).clamp(HANGING_PAUSES_MS[0], HANGING_PAUSES_MS[1]);
-            (self.due_ms, self.deliveries) = (Some(now_ms + self.pause_ms), deliveries);
-            (self.is_down, self.failures) = (false, usize::from(self.failures == 0));
-            (self.patient_until_ms, self.takes_others) = (None, true);
+            (self.is_down, self.patient_until_ms, self.takes_others) = (false, None, true);
+            // A try that left before the receiver took another page may have left while that hung on all of them.
+            if attempt.deliveries > self.deliveries {
+                self.pause_ms = (2 * self.pause_ms).clamp(HANGING_PAUSES_MS[0], HANGING_PAUSES_MS[1]);
+                (self.due_ms, self.deliveries) = (Some(now_ms + self.pause_ms), deliveries);
+                self.failures = usize::from(self.failures == 0);
+            } else {
+                (self.due_ms, self.failures) = (Some(now_ms), 0);
+            }
         } else if attempt.is_check {
             // The try that this one stood in for comes next.
         } else if self.patient_until_ms.is_some() {
@@ -159,7 +166,7 @@ mod tests {
         let mut retry = Retry::default();
         retry.overtaken(0);
         assert_eq!(retry.next(0), Some(Try::Oldest));
-        retry.failed(0, Attempt { is_again: true, is_check: false }, Outcome::Refused(400), 1, 1);
+        retry.failed(0, Attempt { is_again: true, ..Attempt::default() }, Outcome::Refused(400), 1, 1);
         assert_eq!(retry.next(1), Some(Try::Fresh));
     }
 }

@@ -94,3 +94,19 @@ fn every_rule_has_its_turn_as_soon_as_a_receiver_is_back() {
     world.deliver(|_| Answer::Takes);
     assert_eq!((world.heard_of("plain").len(), world.heard_of("keyed").len()), (1, 1));
 }
+
+#[test]
+fn a_page_whose_try_left_while_the_receiver_hung_on_all_is_tried_again_as_soon_as_that_is_given_up() {
+    let mut world = World::new(Bounds::default());
+    world.commit("plain", 0);
+    save(&mut world, Room::OtherRule);
+    assert!(world.deliver(|_| Answer::Fails(Outcome::TimedOut)));
+    world.now_ms += 2000;
+    world.begin_to_deliver();
+    world.commit("keyed", 0);
+    save(&mut world, Room::OtherRule);
+    assert_eq!(deliver_all(&mut world), ["+keyed 0"]);
+    world.now_ms += 5000;
+    assert!(world.answer_open(0, |_| Answer::Fails(Outcome::TimedOut)));
+    assert_eq!(deliver_all(&mut world), ["+plain"]);
+}

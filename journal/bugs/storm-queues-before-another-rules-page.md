@@ -1,0 +1,16 @@
+# A webhook that slowed down in a storm had six pages queued before another rule's
+
+**Partly fixed.** Found by a tester of the connectors, with the script `side-by-side-queues-before-another-rule`. It came with [pages that leave side by side](incident-that-opens-with-a-storm-waits-in-it.md), and was never released.
+
+**How it showed.** A receiver with one worker took 30 ms for each of a storm's first 60 pages, and then 3 s. Another rule's page was taken after 20.7 s, where ff81bee6 needed 5.7 s.
+
+**Cause.** Any receiver that was fast got six requests at once, although this one only queued them.
+
+**Fix.** If three or more are open and the answers still come about as far apart as single ones did, the receiver gets pages singly for a minute.
+
+**Test.** `only_a_receiver_that_is_faster_for_several_requests_goes_on_getting_them`.
+
+**Cost.** A receiver with several workers that becomes several times slower in a storm is taken for such a one too.
+
+**What is left.** Only sending several shows whether they help. So a receiver that slows down within the six answers of that trial, once a minute, still has them queued. One that takes about 0.2 to 0.5 s keeps two open.
+`a_receiver_with_one_worker_never_has_a_second_page_of_a_storm_queued` is expected to fail.
