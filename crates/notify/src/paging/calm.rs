@@ -7,15 +7,33 @@ use safezone_protocol::store::Stored;
 use safezone_protocol::{AlertId, Change, Status};
 use safezone_rules::Rule;
 
+use super::lacks::Lacks;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Calm {
     /// Each rule's own last change that this leader has seen.
     last_changes: HashMap<String, Arc<Change>>,
     /// The groups of site labels alone whose last change was UNCERTAIN. Every leader says that of each of them anew.
     uncertain_groups: BTreeSet<AlertId>,
+    /// By rule, in this term.
+    lacks: HashMap<String, Lacks>,
+    now_ms: u64,
 }
 
 impl Calm {
+    /// True if some rule's SAFE has come to count since the last call.
+    pub fn note_time(&mut self, now_ms: u64) -> bool {
+        let passed = std::mem::replace(&mut self.now_ms, now_ms) + 1..=now_ms;
+        self.lacks.values().any(|it| passed.contains(&it.end_ms()))
+    }
+
+    /// Takes in what a change shows to be lacking.
+    pub fn note_lacks(&mut self, rule: &Rule, change: &Change, stored: &Stored) {
+        if change.group.is_empty() && change.epoch.term() >= stored.term {
+            self.lacks.entry(rule.name.clone()).or_default().note(self.now_ms, rule, change);
+        }
+    }
+
     pub fn note(&mut self, change: &Arc<Change>) {
         if change.group.is_empty() {
             self.last_changes.insert(change.rule.clone(), change.clone());
@@ -40,17 +58,21 @@ impl Calm {
             // A group that has no value has a state, and casts no doubt on the others.
             Status::Uncertain { .. } => is_group && last.status.is_out_of_domain(),
         });
-        is_certain && !has_state && !self.uncertain_groups.contains(id)
+        let lacks_input = self.lacks.get(&rule.name).is_some_and(|it| self.now_ms < it.end_ms());
+        is_certain && !has_state && !lacks_input && !self.uncertain_groups.contains(id)
     }
 
     pub fn keep_only(&mut self, rules: impl Fn(&str) -> bool) {
         self.last_changes.retain(|name, _| rules(name));
+        self.lacks.retain(|name, _| rules(name));
         self.uncertain_groups.retain(|id| rules(&id.rule));
     }
 
     /// Takes in what is known of other rules.
     pub fn absorb(&mut self, mut other: Self) {
         self.last_changes.extend(other.last_changes);
+        self.lacks.extend(other.lacks);
+        self.now_ms = self.now_ms.min(other.now_ms);
         self.uncertain_groups.append(&mut other.uncertain_groups);
     }
 }

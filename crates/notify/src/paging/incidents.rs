@@ -104,6 +104,7 @@ impl Incidents {
         if has_new_rules {
             self.follow_rules(book, now_ms, set);
         }
+        let has_waited = self.calm.note_time(now_ms);
         // A leader that starts afresh within its term has not seen its rules' statuses, and no restatement will come.
         old.iter().filter(|it| news.has_gap && rules(&it.rule)).for_each(|change| self.calm.note(change));
         let was_behind = self.intake.rules().len() > 0;
@@ -112,6 +113,11 @@ impl Incidents {
         for Queued { change, through, origin, .. } in self.intake.next(ranked, slice) {
             book.advance_to(book.epoch.max(through));
             self.calm.note(&change);
+            if let Some((set, index)) =
+                self.rules.as_ref().and_then(|(set, at)| Some((set, at.get(&change.rule)?)))
+            {
+                self.calm.note_lacks(&set.rules()[*index], &change, &news.stored);
+            }
             book.adoptions.note(&change);
             // A grouped rule's own status only sums up its groups, each of which pages by itself.
             let pages = |rule: &&Rule| change.group.0.iter().map(|(name, _)| name).eq(&rule.by_names);
@@ -134,7 +140,7 @@ impl Incidents {
         book.origin = Origin::Few;
         book.advance_to(fresh.last().map_or(before, |last| last.epoch));
         let last_page = book.last_page;
-        self.resolve_orphans(book, now_ms, &news.stored, !fresh.is_empty() || was_behind);
+        self.resolve_orphans(book, now_ms, &news.stored, !fresh.is_empty() || was_behind || has_waited);
         has_new_rules || !fresh.is_empty() || was_behind || book.last_page > last_page
     }
 

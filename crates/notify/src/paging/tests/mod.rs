@@ -4,6 +4,7 @@ mod backups;
 mod failovers;
 mod floods;
 mod incidents;
+mod lacks;
 mod pace;
 mod random;
 mod repeats;

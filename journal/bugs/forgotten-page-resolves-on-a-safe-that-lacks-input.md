@@ -1,0 +1,16 @@
+# After a restore, a page that had opened since the backup resolved while its failure went on
+
+**Partly fixed.** Found by a tester of the operator's tools, with the scenes `early maint`, `early away` and `early nofield edit confirm` of `restore`.
+
+**How it showed.** Seven alerts paged after a backup, which was then restored. They resolved, and paged again later, if the failing site was on maintenance, returned with an empty window, or had just stopped turning its records away.
+
+**Cause.** Only the pager knows of such a page, and it ended that at the rule's first SAFE. But the kernel holds an incident open through a SAFE that may lack a failing site's input, and does so only for the incidents that the store has.
+
+**Fix.** The pager follows what each rule's changes lack. A forgotten page outlasts a site's first two minutes of maintenance, the first 4 s after a site's return, and one window after a refusal, up to two minutes.
+
+**Tests.** Those in `paging/tests/lacks.rs`.
+
+**Cost.** Nobody knows which site was at fault, so a forgotten page whose incident is over waits as long, for any site of its rule. Each new leader starts the two minutes again.
+
+**What is left.** A failure that takes longer than those times to show again pages anew, and so does one whose site's absence or refusal had ended before the rule's first status.
+`a_forgotten_page_waits_for_a_long_window_to_fill_after_a_refusal` is expected to fail. To wait for a whole window would keep a finished page open for up to a day after one short refusal.
