@@ -7,4 +7,4 @@
 **Why the sender cannot mend it.** It must try that page until it is answered, and must not hold back other groups' pages for it. If answers to that one page keep being lost, any number of others pass, however often progress is recorded.
 A receiver that keeps each alert's last id, as [the reference](../../docs/reference/webhooks.md) asks, is not affected.
 
-**Test.** None. One with a slow answer beside 1,200 other pages did not show it.
+**Test.** `a_page_whose_answer_is_lost_comes_again_within_a_thousand_ids` is expected to fail.

@@ -1,6 +1,6 @@
 # The second Alertmanager pages an ended incident again, and never resolves it
 
-**Fixed,** but for a repeat that resolves. Found by a tester of the fixes, with the script `standby_alertmanager_pages_again_and_never_resolves`.
+**Partly fixed.** A repeat that resolves is left. Found by a tester of the fixes, with the script `standby_alertmanager_pages_again_and_never_resolves`.
 
 **How it showed.** A clustered pair had the example routes. While a rule fired, the lone coordinator was paused for 9 s, and the rule recovered 4 s later. On-call was told firing, resolved, firing, and nothing more.
 It came with [the standby's inhibition](alertmanager-replicas-page-again-after-each-resolution.md).
@@ -15,6 +15,7 @@ It came with [the standby's inhibition](alertmanager-replicas-page-again-after-e
 
 **What is left.** The stale copy still pages, for about 3 s. A tester of the connectors showed that with `reload_of_the_standby_alertmanager_pages_an_ended_incident`: after three reloads, 99 of 100 incidents that ended paged and resolved twice. Alertmanager has no call that takes one back.
 A first replica that the leader cannot reach, but that still reaches on-call, never hears of a resolution. It pages again until the leader is back, as it would for any sender.
+Only an early end on every firing alert could prevent that, and that [resolves live pages](alertmanager-resolves-pages-of-lost-coordinators.md). `an_alertmanager_that_the_leader_cannot_reach_pages_no_ended_incident` is expected to fail.
 One that wakes from a pause likewise pages what it last held, for a second: `paused_alertmanager_pages_an_ended_incident`, by a tester of the fixes.
 
 **What failed.** A timer from the moment at which a replica steps back missed the copies that get past the inhibition at a reload.

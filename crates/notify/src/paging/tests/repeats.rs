@@ -151,3 +151,20 @@ fn a_storm_that_is_still_growing_leaves_room_for_another_rules_page_through_take
         assert_eq!(world.heard_of("plain"), [true], "after {notes} notes and {takeovers} takeovers");
     }
 }
+
+/// See journal/bugs/repeats-past-a-thousand-ids.md.
+#[test]
+#[should_panic(expected = "+plain came again after 1201 ids")]
+fn a_page_whose_answer_is_lost_comes_again_within_a_thousand_ids() {
+    let mut world = World::new(Bounds::default());
+    world.commit("plain", 0);
+    world.catch_up();
+    world.land(world.checkpoint());
+    assert!(world.deliver(|_| Answer::TakesSlowly));
+    world.commit_together("keyed", 0..1200);
+    // The receiver works through the storm, and fails that page meanwhile.
+    let failure = Answer::Fails(Outcome::TimedOut);
+    world.run(5000, |alert| if alert.rule() == "plain" { failure } else { Answer::Takes });
+    world.settle();
+    taken(&world);
+}

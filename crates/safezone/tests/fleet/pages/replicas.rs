@@ -112,6 +112,32 @@ async fn an_alertmanager_that_steps_back_leaves_no_page_open() -> Result<()> {
     wait_until("on-call's last word is the resolution", PATIENCE, is_resolved).await.map(drop)
 }
 
+/// Ends an incident while the leader is cut off from the first replica, and waits until on-call is paged for it again.
+async fn page_again_behind_a_cut() -> Result<()> {
+    let (line, is_cut) = tokio::sync::watch::channel(false);
+    let rig = Rig::start_with_line(2, Some(is_cut)).await?;
+    let _running = form_cluster(&rig).await?;
+    rig.turn(1, "FIRING").await?;
+    rig.told(1).await?;
+    until_the_second_stands_by(&rig, true).await?;
+    line.send(true)?;
+    rig.turn(-1, "SAFE").await?;
+    let has_paged_again = async || {
+        let told = rig.told(2).await.ok()?;
+        told.windows(2).any(|pair| pair == ["resolved", "firing"]).then_some(())
+    };
+    wait_until("on-call is paged again", 3 * PATIENCE, has_paged_again).await
+}
+
+/// See journal/bugs/standby-alertmanager-pages-again-and-never-resolves.md. Real processes may miss it, so it has three tries.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "an ended incident has paged again")]
+async fn an_alertmanager_that_the_leader_cannot_reach_pages_no_ended_incident() {
+    for _ in 0..3 {
+        println!("{:#}", page_again_behind_a_cut().await.expect_err("an ended incident has paged again"));
+    }
+}
+
 /// What is wrong with the first replica.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Trouble {
