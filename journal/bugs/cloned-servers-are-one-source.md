@@ -1,11 +1,18 @@
-# Two servers with one host name are one source
+# Two servers with one host name were one source
 
-**Open.** Found by a tester of the connectors, with `same-name-sources tail`.
+**Fixed.** Found by a tester of the connectors, with `same-name-sources tail`.
 
 **How it showed.** Two `tail`s had the same host name and path. One died in an incident, the rule was SAFE and its page resolved. ff81bee6 waited for no `tail` at all.
 
-**Cause.** A source is known by that name.
+**Cause.** A source was known by that name alone. So was a `scrape` with no `--name`.
 
-**What was weighed.** A clone shares everything that outlasts a reboot. With the boot or the address in the name, every reboot would leave a dead source that must be retired. The site could tell two living ones apart by their states. That was not built.
+**Fix.** Each request also says which shipper it is from: the boot with the `--state`, or with the network's namespace. A shipper that starts takes over the stalest entry of its name, as it must after a reboot.
+If the one that held it lives, it is heard again, and gets an entry of its own, such as `NAME #2`. The site saves the entries, but not who holds them.
 
-**Test.** `two_shippers_of_one_name_are_each_waited_for` is expected to fail.
+**What was weighed.** With the boot in the name, every reboot would leave a dead source that must be retired. Saving the holders would do the same if the site died just after a shipper's reboot.
+
+**Tests.** `a_dead_tail_is_missed_beside_another_of_its_name`, and those in `sources/namesakes.rs`.
+
+**Cost.** A namesake that leaves must now be retired, as any other source must.
+
+**What cannot be known.** A namesake that starts while another is dead looks like its reboot, and takes its place. Clones of a running machine's memory share their boot, and are one source.

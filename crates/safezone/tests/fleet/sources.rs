@@ -130,3 +130,33 @@ async fn a_site_on_an_empty_disk_still_waits_for_its_dead_scraper() {
     let safe = wait_until("the rule is SAFE", Duration::from_secs(90), is_safe).await;
     assert!(safe.is_err(), "the dead scraper is forgotten");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_tail_is_missed_beside_another_of_its_name() -> Result<()> {
+    let cluster = start("above = 1e6").await?;
+    std::fs::write(cluster.dir().join("log"), "")?;
+    let tail = |state: &str| {
+        let mut command = Command::new(BINARY);
+        command.args(["tail", "log", "--state", state, "--retire-on-stop", "--url", cluster.url(SITE)]);
+        cluster.group().spawn(command.current_dir(cluster.dir()).stderr(Stdio::null()))
+    };
+    let until_states = async |expected: &[&str]| {
+        let are_so = async || {
+            let listed = cluster.get(SITE, "/v1/sources").await?;
+            let mut states = Vec::from_iter(listed.as_object()?.values().filter_map(Value::as_str));
+            states.sort_unstable();
+            (states == expected).then_some(())
+        };
+        wait_until(&format!("the sources are {expected:?}"), Duration::from_secs(60), are_so).await
+    };
+    let (mut dying, leaving) = (tail("one")?, tail("other")?);
+    until_states(&["up", "up"]).await?;
+    dying.kill()?;
+    dying.wait()?;
+    until_states(&["down", "up"]).await?;
+    until(&cluster, RULE, "/reason_code", "source_down").await?;
+    kill_process(Pid::from_child(&leaving), Signal::TERM)?;
+    until_states(&["down"]).await?;
+    tail("one")?;
+    until_states(&["up"]).await
+}

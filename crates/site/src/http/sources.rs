@@ -46,6 +46,8 @@ pub(super) async fn heartbeat(State(api): State<Arc<Api>>, uri: Uri) -> Result<S
 pub(super) struct Named {
     /// Its name.
     source: String,
+    /// Of several that give that name, the one that gives this `shipper`.
+    shipper: Option<String>,
 }
 
 /// Retires a source that has been taken out of service. It is waited for again if it sends another batch.
@@ -53,11 +55,12 @@ pub(super) struct Named {
     responses((status = 204, description = "It is retired"), (status = 404, description = "No source has that name")),
 )]
 pub(super) async fn retire(State(api): State<Arc<Api>>, uri: Uri) -> Result<StatusCode, ApiError> {
-    let Named { source } =
+    let Named { source, shipper } =
         Query::try_from_uri(&uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
     let tick = api.now().tick();
     let intake = &mut *lock(&api.shared.intake);
-    let is_known = intake.sources.retire(tick, &source, &mut intake.gaps);
+    let listed = shipper.map_or(Some(source.clone()), |shipper| intake.sources.listed_as(&source, &shipper));
+    let is_known = listed.is_some_and(|name| intake.sources.retire(tick, &name, &mut intake.gaps));
     let unknown =
         || ApiError::not_found(format!("no source is named {source:?}; GET /v1/sources lists them"));
     is_known.then_some(StatusCode::NO_CONTENT).ok_or_else(unknown)

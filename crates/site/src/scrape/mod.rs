@@ -97,7 +97,7 @@ pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
     let farewell = timeout(FAREWELL, scraper.send(State::Stopping, scraper.metrics.last_read(), Vec::new()));
     farewell.await.unwrap_or(Ok(()))?;
     if is_leaving() {
-        retire(&scraper.site, &scraper.source).await?;
+        retire(&scraper.site, &scraper.source, scraper.shipper.as_deref()).await?;
     }
     Ok(())
 }
@@ -110,8 +110,10 @@ struct Scraper<'a> {
     target_labels: Labels,
     metrics: Metrics,
     source: String,
-    /// See [`Notice::reads`]. Only its first batch has it.
+    /// See [`Notice::reads`]. Its batches have it until the site has taken one.
     reads: Option<String>,
+    /// See [`Notice::shipper`]. A `--name` means one scraper wherever it runs, so it has none.
+    shipper: Option<String>,
     /// `--every`, or the interval that the site asks for if that is shorter.
     interval_ms: u32,
     /// The interval, or the time that the last page took if that is longer.
@@ -152,6 +154,7 @@ impl<'a> Scraper<'a> {
             metrics: Metrics::default(),
             source,
             reads: Some(reads[..reads.len().min(MAX_READS)].join(" ")),
+            shipper: target::network().filter(|_| args.name.is_none()),
             interval_ms: args.every,
             every_ms: args.every,
             ends_lines: None,
@@ -220,7 +223,6 @@ impl<'a> Scraper<'a> {
 
     async fn send(&mut self, state: State, since: Option<Instant>, lines: Vec<u8>) -> anyhow::Result<()> {
         (self.batch.number, self.batch.lines) = (self.batch.number.wrapping_add(1), lines.into());
-        let reads = self.reads.take();
         // Each attempt states the age that the batch has by then.
         let path = fmt::from_fn(|f| {
             let age_ms = since.map(|since| u64::try_from(since.elapsed().as_millis()).unwrap_or(u64::MAX));
@@ -230,7 +232,8 @@ impl<'a> Scraper<'a> {
                 state,
                 age_ms,
                 since_ms: None,
-                reads: reads.clone(),
+                reads: self.reads.clone(),
+                shipper: self.shipper.clone(),
             };
             write!(
                 f,
@@ -240,6 +243,7 @@ impl<'a> Scraper<'a> {
         });
         match deliver(&self.site, &path, &self.batch, &mut self.max_bytes).await? {
             Delivery::Done(answers) => {
+                self.reads.take_if(|_| !answers.is_empty());
                 if let Some(longest_ms) = answers.iter().find_map(|it| it.longest_interval_ms) {
                     let interval_ms = self.args.every.min(longest_ms);
                     let is_wanted = answers.iter().any(|it| it.counts_lines);

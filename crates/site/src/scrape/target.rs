@@ -17,9 +17,13 @@ pub fn places(host: &str, port: u16, own_name: &str) -> Vec<String> {
     if !is_own(host) {
         return vec![format!("{own_name} {host}:{port}")];
     }
-    let network = boot_id().zip(fs::read_link("/proc/self/ns/net").ok());
-    let loopback = network.map(|(boot, namespace)| format!("{boot} {} {port}", namespace.display()));
+    let loopback = network().map(|network| format!("{network} {port}"));
     [instance(host, port, own_name)].into_iter().chain(loopback).collect()
+}
+
+/// Stands for this machine or container, whatever it is called, until it boots again.
+pub fn network() -> Option<String> {
+    Some(format!("{} {}", boot_id()?, fs::read_link("/proc/self/ns/net").ok()?.display()))
 }
 
 /// Whether a host's name or address means this machine on every machine.

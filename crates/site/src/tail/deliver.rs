@@ -60,8 +60,11 @@ pub async fn report_gap(client: &Client, length: Duration) -> anyhow::Result<()>
 }
 
 /// Has the site stop waiting for a source.
-pub async fn retire(client: &Client, source: &str) -> anyhow::Result<()> {
-    let path = format!("/v1/sources?{}", serde_urlencoded::to_string([("source", source)])?);
+pub async fn retire(client: &Client, source: &str, shipper: Option<&str>) -> anyhow::Result<()> {
+    let path = format!(
+        "/v1/sources?{}",
+        serde_urlencoded::to_string([("source", Some(source)), ("shipper", shipper)])?
+    );
     match client.send(client.delete(&path).timeout(FAREWELL)).await {
         Ok(_) | Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(()),
         Err(error) => Err(error).context("cannot retire this source, so the site still waits for it"),

@@ -18,9 +18,9 @@ const STATED_INTERVAL_MS: u32 = 2_500;
 
 pub struct Heartbeat<'a> {
     site: &'a Client,
-    pub name: String,
-    /// Stands for this very `--state`, and for no copy. With it, it replaces itself under an earlier name.
-    state_id: Option<String>,
+    name: String,
+    /// Stands for this very `--state`, and for no copy. With it, it replaces itself under an earlier name, and is told from its namesakes.
+    state_id: String,
     was_heard: bool,
 }
 
@@ -29,6 +29,7 @@ impl<'a> Heartbeat<'a> {
         let log = std::path::absolute(log).unwrap_or_else(|_| log.into()).display().to_string();
         let lock = lock_file.metadata().ok().and_then(|file| Identity::of(&file).fingerprint());
         let state_id = boot_id().zip(lock).map(|(boot, lock)| format!("{boot}-{:x}", lock.0));
+        let state_id = state_id.unwrap_or_else(|| format!("{:x}", rand::random::<u64>()));
         let host = host_name();
         let excess = (host.len() + 1 + log.len()).saturating_sub(MAX_NAME_BYTES);
         Self {
@@ -55,11 +56,16 @@ impl<'a> Heartbeat<'a> {
         }
     }
 
+    pub async fn retire(&self) -> anyhow::Result<()> {
+        super::retire(self.site, &self.name, Some(&self.state_id)).await
+    }
+
     /// One attempt. A site that hears nothing takes this `tail` for down, which is the safe side.
     async fn say(&self, state: State) -> bool {
         let (source, every_ms) = (self.name.clone(), STATED_INTERVAL_MS);
-        let reads = self.state_id.clone().filter(|_| !self.was_heard);
-        let notice = Notice { source, every_ms, state, age_ms: None, since_ms: None, reads };
+        let shipper = Some(self.state_id.clone());
+        let reads = shipper.clone().filter(|_| !self.was_heard);
+        let notice = Notice { source, every_ms, state, age_ms: None, since_ms: None, reads, shipper };
         let query = serde_urlencoded::to_string(notice).expect("a notice has only plain values");
         let request = self.site.put(&format!("/v1/sources?{query}"));
         self.site.send(request.timeout(Duration::from_millis(every_ms.into()))).await.is_ok()
@@ -87,8 +93,9 @@ mod tests {
     async fn only_the_same_state_stands_for_the_same_tail() {
         let ((_listener, site), [own, clones]) = (site(), [(); 2].map(|()| NamedTempFile::new().unwrap()));
         let id = |log: &str, lock: &NamedTempFile| Heartbeat::new(&site, log.as_ref(), lock.path()).state_id;
-        assert_eq!(id("a", &own), id("b", &own));
-        assert!(id("a", &own).is_none_or(|own| Some(own) != id("a", &clones)));
+        let is_known = boot_id().and(Identity::of(&own.path().metadata().unwrap()).fingerprint()).is_some();
+        assert_eq!(id("a", &own) == id("b", &own), is_known);
+        assert_ne!(id("a", &own), id("a", &clones));
     }
 
     #[tokio::test]

@@ -91,7 +91,7 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     }
     follower.save().with_context(cannot_keep)?;
     if is_leaving() {
-        return retire(&client, &heartbeat.name).await;
+        return heartbeat.retire().await;
     }
     heartbeat.stop().await;
     Ok(())

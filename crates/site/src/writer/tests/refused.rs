@@ -93,8 +93,15 @@ fn a_site_that_wakes_lacks_a_sources_input_and_does_not_take_it_for_down() {
     site.pass(1000);
     site.gaps();
     let (source, state) = ("tail".into(), sources::State::Up);
-    let notice =
-        sources::Notice { source, every_ms: 2_500, state, age_ms: None, since_ms: None, reads: None };
+    let notice = sources::Notice {
+        source,
+        every_ms: 2_500,
+        state,
+        age_ms: None,
+        since_ms: None,
+        reads: None,
+        shipper: None,
+    };
     let tick = lock(&site.writer.shared.core).now().tick();
     lock(&site.writer.shared.intake).sources.hear(tick, notice, None, false);
     site.pass(20_000);
