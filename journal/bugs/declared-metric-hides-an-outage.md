@@ -1,6 +1,6 @@
 # `scrape` took a failed exporter for up if it still declared its metric
 
-**Fixed.** Found by a tester of the connectors, with `declared-metric-hides-an-outage`.
+**Partly fixed.** Found by a tester of the connectors, with `declared-metric-hides-an-outage`.
 
 **How it showed.** The page had `app_up 0`, a `# TYPE` line and no series. A live page resolved, and the outage's gains then paged as a surge. ff81bee6 has it too.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A true first burst of that size, at that moment, is only a gap.
 
-**What is left.** An outage that hides only some of a metric's series is not noticed, nor is one in which `scrape` starts, until it ends.
+**What is left.** An outage that hides only some of a metric's series is not noticed, nor are [some in which `scrape` starts](scrape-that-starts-in-an-outage-is-up.md).

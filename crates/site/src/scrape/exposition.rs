@@ -31,9 +31,12 @@ pub struct Page {
     pub(super) metrics: BTreeMap<String, Readings>,
     /// How many of its series say that the exporter cannot reach what it exports, as `nginx_up 0` does.
     pub(super) failures: usize,
+    /// Whether one of those is of the whole exporter, and not of one of its collectors.
+    pub(super) is_down: bool,
 }
 
 const PARTS: [&str; 3] = ["_bucket", "_count", "_sum"];
+const OF_A_COLLECTOR: &str = "_collector_success";
 
 /// The name that a histogram's series have in common.
 fn family(name: &str) -> &str {
@@ -56,7 +59,7 @@ fn tells_of_failure(line: &str) -> bool {
     let name = series_name(line);
     let rest = match name.rsplit('_').next() {
         Some("up") => &line[name.len()..],
-        _ if name.ends_with("_collector_success") => line.rsplit('}').next().unwrap_or_default(),
+        _ if name.ends_with(OF_A_COLLECTOR) => line.rsplit('}').next().unwrap_or_default(),
         _ => return false,
     };
     rest.split_whitespace().next().and_then(|value| value.parse().ok()) == Some(0.0)
@@ -73,7 +76,7 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
     let families = metrics.iter().map(|metric| family(metric));
     let unmatched =
         Vec::from_iter(families.filter(|it| text.lines().all(|line| family(series_name(line)) != *it)));
-    let (mut kinds, mut failures) = (HashMap::new(), 0);
+    let (mut kinds, mut failures, mut is_down) = (HashMap::new(), 0, false);
     for (number, line) in (1..).zip(text.lines()) {
         let line = line.trim();
         if let Some(comment) = line.strip_prefix('#') {
@@ -89,8 +92,11 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
             }
             continue;
         }
-        failures += usize::from(tells_of_failure(line));
         let name = series_name(line);
+        if tells_of_failure(line) {
+            failures += 1;
+            is_down |= !name.ends_with(OF_A_COLLECTOR);
+        }
         let Some(metric) = metric_of(name, metrics, &unmatched) else { continue };
         let kind = kinds.get(name).copied();
         // The series that have a summary's own name are its quantiles.
@@ -133,7 +139,7 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
         parts.into_iter().flat_map(|(labels, parts)| parts.readings(labels)).collect()
     };
     let metrics = page.into_iter().map(|(metric, parts)| (metric.into(), readings(parts))).collect();
-    Ok(Page { metrics, failures })
+    Ok(Page { metrics, failures, is_down })
 }
 
 /// The series that differ only in the end of their name, and in `le`.

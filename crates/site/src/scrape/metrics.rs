@@ -24,7 +24,7 @@ struct Metric {
     is_idle: bool,
     /// How many failures the last page that had it told of.
     failures: usize,
-    /// Whether it has only ever been declared, with no series.
+    /// Whether it was only declared when it was last read, with no series.
     is_blank: bool,
 }
 
@@ -42,7 +42,7 @@ impl Metric {
         mut send: impl FnMut(Option<Instant>, Record),
     ) -> u64 {
         let mut gained = 0_u64;
-        self.is_blank &= readings.is_empty();
+        self.is_blank = readings.is_empty();
         self.counters.update(now, readings, false, names_all, |record| {
             gained = gained.saturating_add(record.weight);
             send(Some(self.read), record);
@@ -62,6 +62,8 @@ pub struct Metrics {
     known: BTreeMap<String, Metric>,
     /// How many failures the last page told of, once there has been one.
     failures: Option<usize>,
+    /// Whether any page has had a series, or has come from an exporter that did not say that it is down.
+    has_been_up: bool,
     /// After how long a series that stands still is named again, if it is to be named at all.
     pub naming_interval: Option<Duration>,
     named: Option<Instant>,
@@ -75,8 +77,9 @@ impl Metrics {
         page: Page,
         mut send: impl FnMut(Option<Instant>, Record),
     ) -> bool {
-        let (Page { metrics: mut page, failures }, last_read) = (page, self.last_read());
+        let (Page { metrics: mut page, failures, is_down }, last_read) = (page, self.last_read());
         self.ignore_bare_declarations(&mut page, failures);
+        self.has_been_up |= !is_down || page.values().any(|it| !it.is_empty());
         let names_all =
             self.naming_interval.is_some_and(|it| self.named.is_none_or(|named| now >= named + it));
         self.named = if names_all { Some(now) } else { self.named };
@@ -127,11 +130,12 @@ impl Metrics {
     }
 
     /// An exporter that has failed may still declare what it cannot read. That shows in a metric which loses its series as a
-    /// failure begins, or has its first ones, with a long past, as one ends.
+    /// failure begins, or has its first ones as one ends: with a long past, or after nothing but that failure.
     fn ignore_bare_declarations(&mut self, page: &mut BTreeMap<String, Readings>, failures: usize) {
         let is_hidden = |it: &Metric| !it.is_blank && failures > it.failures;
         page.retain(|name, it| !it.is_empty() || !self.known.get(name).is_some_and(is_hidden));
-        let has_a_past = |name: &String| page.get(name).is_some_and(|it| count_of(it) > LONG_PAST);
+        let most_that_is_new = if self.has_been_up { LONG_PAST } else { 0.0 };
+        let has_a_past = |name: &String| page.get(name).is_some_and(|it| count_of(it) > most_that_is_new);
         self.known.retain(|name, it| !(it.is_blank && failures < it.failures && has_a_past(name)));
     }
 
@@ -142,6 +146,6 @@ impl Metrics {
 
     /// Whether the page that was read at `now` has every metric that can have counted.
     pub fn are_all_seen(&self, now: Instant) -> bool {
-        !self.known.is_empty() && self.known.values().all(|metric| metric.read == now)
+        self.has_been_up && !self.known.is_empty() && self.known.values().all(|metric| metric.read == now)
     }
 }

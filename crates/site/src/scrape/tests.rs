@@ -320,8 +320,31 @@ fn an_exporter_on_loopback_keeps_the_instance_that_the_last_release_gave_it() {
 
 #[test]
 fn another_collectors_failure_hides_no_metric_that_has_yet_to_count() {
-    let blank = "other_up 0\n# TYPE e counter";
+    let other = |is_well: u8| format!("node_scrape_collector_success{{collector=\"zfs\"}} {is_well}");
+    let blank = &format!("{}\n# TYPE e counter", other(0));
     assert!(play("e", &[blank, blank]).iter().all(|(is_seen, _)| *is_seen));
-    assert_eq!(weights("e", &[blank, "other_up 0\ne 1500"]), [1_500]);
-    assert_eq!(weights("e", &[blank, "other_up 1\ne 50"]), [50]);
+    assert_eq!(weights("e", &[blank, &format!("{}\ne 1500", other(0))]), [1_500]);
+    assert_eq!(weights("e", &[blank, &format!("{}\ne 50", other(1))]), [50]);
+    assert_eq!(weights("e", &["other_up 0\n# TYPE e counter", "other_up 0\ne 1500"]), [1_500]);
+}
+
+#[test]
+fn another_collectors_failure_hides_no_metric_that_had_lost_its_series_before() {
+    let pages = ["e 1\nr 9", "# TYPE e counter\nr 1", "other_up 0\n# TYPE e counter\nr 2"];
+    assert!(play("e r", &pages).iter().all(|(is_seen, _)| *is_seen));
+}
+
+#[test]
+fn a_scraper_that_starts_while_its_exporter_is_down_is_down_and_counts_no_past() {
+    let hidden = "nginx_up 0\n# TYPE r counter";
+    let pages = [hidden, hidden, "nginx_up 1\nr 600", "nginx_up 1\nr 603"];
+    assert_eq!(Vec::from_iter(play("r", &pages).iter().map(|it| it.0)), [false, false, true, true]);
+    assert_eq!(weights("r", &pages), [0, 0, 3]);
+}
+
+#[test]
+#[should_panic(expected = "it passes for a calm")]
+fn a_scraper_that_starts_while_the_collector_of_its_metric_fails_is_down() {
+    let hidden = "node_scrape_collector_success{collector=\"r\"} 0\n# TYPE r counter";
+    assert!(!play("r", &[hidden])[0].0, "it passes for a calm");
 }
