@@ -223,7 +223,7 @@ impl Chain {
                 let Link { cursor, source, .. } = &mut self.links[index];
                 cursor.is_continued |=
                     listing.live.as_ref().is_some_and(|live| live.identity == cursor.identity);
-                cursor.identity = copy.identity;
+                (cursor.identity, cursor.is_in_copy) = (copy.identity, true);
                 cursor.note_head(&rotation.head);
                 *source = Some(copy);
             }
@@ -280,7 +280,7 @@ impl Chain {
             && let Some(shared) = old.end_shared_with(&mut live)?.filter(Cursor::is_telling)
         {
             cursor = shared;
-            (cursor.identity, cursor.doubt) = (live.identity, None);
+            (cursor.identity, cursor.doubt, cursor.is_in_copy) = (live.identity, None, false);
         }
         Ok(Link::new(cursor, Some(live)))
     }
@@ -300,6 +300,7 @@ impl Chain {
             || self
                 .links
                 .iter()
+                .filter(|link| !link.cursor.is_in_copy)
                 .flat_map(|link| &link.source)
                 .any(|it| modified(it) >= Some(self.place.looked))
     }

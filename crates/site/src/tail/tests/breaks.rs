@@ -201,3 +201,14 @@ fn a_log_that_was_renamed_is_still_there_and_one_that_was_removed_during_a_stop_
         assert_eq!(follower.has_log(), is_there);
     }
 }
+
+#[test]
+fn an_archive_does_not_pass_for_the_log() {
+    let (mut bench, _) = Bench::having_sent(numbered(0..100));
+    bench.compress("log", "log.1.gz");
+    for _start in 0..2 {
+        let mut follower = bench.start();
+        bench.assert_counts(&mut follower, 0..100);
+        assert!(!follower.has_log());
+    }
+}
