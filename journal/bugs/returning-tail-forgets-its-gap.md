@@ -6,10 +6,8 @@
 
 **Cause.** The site took it that the backlog fills the gap, but most of that was late.
 
-**Fix.** The gap stays as far as it is older than any rule allows.
+**Fix.** The gap stays as far as it is older than [each rule](unrelated-rule-erases-a-tails-gap.md) allows.
 
 **Test.** `a_source_that_has_caught_up_leaves_a_gap_where_its_backlog_was_too_old`. It calls the new function, so only the script was seen to fail.
 
 **Cost.** A log without times has that gap too, although its backlog counts.
-
-**What is left.** Without `max_age`, a backlog that is too old for only some rules leaves no such gap. It is outside their shortest window, but may be in a longer one.

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 
 use safezone_protocol::{Caveat, Gap, Gaps, InputHealth, RecentInput, SealedTick, TICK_MS, Tick};
+use safezone_rules::{Rule, RuleSet};
 
 use crate::metrics::Metrics;
 use crate::rejections::{Counts, Rejections};
-use crate::sources::Sources;
+use crate::sources::{Notice, Sources};
 
 /// The counters are noted this often.
 const READING_MS: u64 = 1_000;
@@ -34,6 +35,8 @@ pub struct Intake {
     blocked: bool,
     /// The stretches in which every batch was refused, apart from brief ones, and those that a source has missed.
     pub gaps: Gaps,
+    /// The stretches in which a source was away that has since sent its backlog. Each rule lacks the part that was too old for it.
+    absences: Gaps,
     pub sources: Sources,
     /// When a tick was last sealed, on the steady clock.
     marked_ms: Option<u64>,
@@ -96,9 +99,29 @@ impl Intake {
         self.gaps.add(gap);
     }
 
+    /// Notes a source that has sent all that it had.
+    pub fn hear_caught_up(&mut self, tick: Tick, notice: Notice, rules: &RuleSet) {
+        let oldest = tick - counted_age_ticks(rules, rules.shortest_window_ticks());
+        let missed = self.sources.hear_caught_up(tick, notice, oldest);
+        self.absences.extend(missed.map(|gap| Gap { through: tick, ..gap }));
+    }
+
+    /// What the backlogs have left for a rule with this [`max_age_ticks`](Rule::max_age_ticks).
+    fn left_by_backlogs(&self, rules: &RuleSet, max_age_ticks: u64) -> impl Iterator<Item = Gap> {
+        let age_ticks = counted_age_ticks(rules, max_age_ticks);
+        let too_old = move |away: &Gap| Gap { through: away.through - age_ticks, ..away.clone() };
+        self.absences.iter().map(too_old).filter(|gap| gap.from < gap.through)
+    }
+
+    /// The gaps that a restart must keep. It keeps them for all rules alike.
+    pub fn gaps_to_save(&self, rules: &RuleSet) -> Gaps {
+        self.gaps.iter().cloned().chain(self.left_by_backlogs(rules, rules.shortest_window_ticks())).collect()
+    }
+
     /// Moves every tick that was noted by a guess of the time.
     pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
         self.gaps = self.gaps.iter().map(|gap| gap.moved(&moved)).collect();
+        self.absences = self.absences.iter().map(|gap| gap.moved(&moved)).collect();
         self.shippers_gap = self.shippers_gap.as_ref().map(|gap| gap.moved(&moved));
         self.rejections.remembered.move_ticks(&moved);
         self.sources.move_ticks(moved);
@@ -133,20 +156,23 @@ impl Intake {
             }
         });
         self.gaps.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
+        self.absences.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
         self.gaps.extend(current.clone().filter(|_| self.refused_ms > Some(BRIEF_MS)));
         let mut lasting = self.sources.gaps(tick);
         lasting.extend(self.rejections.gap());
         lasting.extend(current.map(|gap| Gap { through: tick, is_growing: self.blocked, ..gap }));
         self.shippers_gap.take_if(|gap| tick > gap.through + rules.lease_ms() / TICK_MS);
         lasting.extend(self.shippers_gap.clone().map(|gap| Gap { is_growing: true, ..gap }));
-        if lasting.is_empty() && self.gaps.is_empty() {
+        if lasting.is_empty() && self.gaps.is_empty() && self.absences.is_empty() {
             return;
         }
-        let of_rule = |(index, rule)| {
+        let of_rule = |(index, rule): (usize, &Rule)| {
             let mut gaps = Gaps::of_rule(&sealed.gaps, index).clone();
             gaps.extend(
                 self.gaps.iter().chain(lasting.iter()).filter(|gap| gap.concerns(rule, tick)).cloned(),
             );
+            let left = self.left_by_backlogs(rules, rule.max_age_ticks());
+            gaps.extend(left.filter(|gap| gap.concerns(rule, tick)));
             gaps.shorten();
             (!gaps.is_empty()).then_some((index, gaps))
         };
@@ -209,6 +235,11 @@ impl Intake {
             std::array::from_fn(|nth| counts[nth] - self.old_counts[nth]);
         RecentInput { accepted, rejected, late, unreadable }
     }
+}
+
+/// The greatest age at which a record whose age is checked counts for a rule with this [`Rule::max_age_ticks`].
+fn counted_age_ticks(rules: &RuleSet, max_age_ticks: u64) -> u64 {
+    rules.freshness().map_or(max_age_ticks.max(rules.lease_ms() / TICK_MS), |it| it.max_age_ms / TICK_MS)
 }
 
 fn counts(metrics: &Metrics) -> Counts {

@@ -64,11 +64,6 @@ impl Decoders {
         self.rules.lease_ms().max(UNASKED_MS)
     }
 
-    /// The age beyond which no rule counts a record whose age is checked.
-    pub fn oldest_ms(&self) -> u64 {
-        self.rules.freshness().map_or(self.max_age_ms.max(self.rules.lease_ms()), |it| it.max_age_ms)
-    }
-
     fn count_old(&self, decoded: &Decoded, [fleet_ms, wall_ms]: [i64; 2]) -> usize {
         let on_time_from_ms = fleet_ms.min(wall_ms).saturating_sub_unsigned(self.unasked_ms());
         decoded.times_unix_ms(fleet_ms).flatten().filter(|ms| *ms < on_time_from_ms).count()

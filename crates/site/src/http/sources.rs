@@ -34,10 +34,8 @@ pub(super) async fn list(State(api): State<Arc<Api>>) -> Json<BTreeMap<String, s
 pub(super) async fn heartbeat(State(api): State<Arc<Api>>, uri: Uri) -> Result<StatusCode, ApiError> {
     let source = api.source_of(&uri)?.ok_or_else(|| ApiError::bad_request("name it with ?source=NAME"))?;
     let tick = api.now().tick();
-    let oldest = tick - api.decoders().oldest_ms() / TICK_MS;
-    let mut intake = lock(&api.shared.intake);
-    let missed = intake.sources.hear_caught_up(tick, source.notice, oldest);
-    intake.gaps.extend(missed);
+    let decoders = api.decoders();
+    lock(&api.shared.intake).hear_caught_up(tick, source.notice, &decoders.rules);
     Ok(StatusCode::NO_CONTENT)
 }
 

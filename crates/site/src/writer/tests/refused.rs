@@ -87,23 +87,34 @@ fn a_large_number_matters_only_in_the_records_that_its_rule_counts() {
     assert!(!Site::new(&config).is_blind_after(2, &(large + WITH_X)));
 }
 
+fn heartbeat() -> sources::Notice {
+    serde_urlencoded::from_str("source=tail&every_ms=2500&state=up").unwrap()
+}
+
+#[test]
+fn a_backlog_leaves_each_rule_the_gap_that_was_too_old_for_that_rule() {
+    let (burn, slow) = ("count()[1m] + count()[10s]", "count()[10m]");
+    for (first, second, seconds) in [(burn, slow, 35), (slow, burn, 0)] {
+        let rule = |name, value| format!("{{ name = '{name}', value = '{value}', above = 1 }}");
+        let mut site = Site::new(&format!("rule = [{}, {}]", rule("a", first), rule("b", second)));
+        for pause_ms in [1_000, 45_000] {
+            site.pass(pause_ms);
+            let tick = lock(&site.writer.shared.core).now().tick();
+            lock(&site.writer.shared.intake).hear_caught_up(tick, heartbeat(), &site.writer.rules);
+        }
+        site.pass(100);
+        assert_eq!(site.gaps().1, seconds, "{first}");
+        assert!(!lock(&site.writer.shared.intake).gaps_to_save(&site.writer.rules).is_empty());
+    }
+}
+
 #[test]
 fn a_site_that_wakes_lacks_a_sources_input_and_does_not_take_it_for_down() {
     let mut site = Site::new(ERRORS);
     site.pass(1000);
     site.gaps();
-    let (source, state) = ("tail".into(), sources::State::Up);
-    let notice = sources::Notice {
-        source,
-        every_ms: 2_500,
-        state,
-        age_ms: None,
-        since_ms: None,
-        reads: None,
-        shipper: None,
-    };
     let tick = lock(&site.writer.shared.core).now().tick();
-    lock(&site.writer.shared.intake).sources.hear(tick, notice, None, false);
+    lock(&site.writer.shared.intake).sources.hear(tick, heartbeat(), None, false);
     site.pass(20_000);
     let (gaps, _) = site.gaps();
     assert!(!gaps.is_empty() && !gaps.is_growing(), "{gaps:?}");
