@@ -1,6 +1,6 @@
 # HAProxy's lines with long URLs are rejected
 
-**Fixed.** Found by a tester of the connectors, with the script `haproxy_lines_with_long_urls_are_rejected`.
+**Partly fixed.** Found by a tester of the connectors, with the script `haproxy_lines_with_long_urls_are_rejected`.
 
 **How it showed.** A third of the requests failed on a query of 1,000 bytes, and the rule was SAFE.
 
@@ -18,4 +18,7 @@ A tester of the fixes saw that a line which is cut inside its captured headers w
 Such a line now counts, and so does such a user if `$remote_logname` is a dash. Spaces after `$request` are in none of its parts. The tests are `a_line_that_haproxy_cut_short_in_its_captured_headers_counts`,
 `a_user_may_have_a_dash_in_its_name_but_a_line_with_more_fields_is_rejected` and `spaces_after_a_request_are_in_none_of_its_parts`.
 
-**What is left.** A user whose first or last word is a dash looks like a line with more fields. Letting `$server_protocol` end in spaces would give a line with an empty next value two readings: `a_protocol_that_ends_in_spaces_is_read` is expected to fail.
+A line that has no reading is read once more, with spaces allowed after `$server_protocol`. Allowing them at once would give `"$uri $server_protocol"` a second reading, and reject lines that count today.
+The test is `a_protocol_that_ends_in_spaces_is_read`. It costs a second scan of each rejected line, in formats that have the variable.
+
+**What is left.** A user whose first or last word is a dash looks like a line with more fields, so the two cannot both be read rightly. `a_user_whose_last_word_is_a_dash_is_read` is expected to fail.

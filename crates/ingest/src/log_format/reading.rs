@@ -46,6 +46,8 @@ enum Pass {
     /// For a line that has several: only those whose lists name equally many upstreams, as nginx's always do, and that
     /// do not part a time from its zone.
     TieBreak,
+    /// For a line that has none: also those in which the protocol has the spaces that a client may send after it.
+    Padded,
 }
 
 /// One way to get past a variable and the text that follows it.
@@ -118,7 +120,13 @@ impl Reader {
             Err(several @ Unread::SeveralReadings(_)) => {
                 self.follow(template, line, Pass::TieBreak).or(Err(several))?
             }
-            outcome => outcome?,
+            Err(none @ Unread::NoReading(_)) => {
+                let protocol = template.protocol.ok_or(none)?;
+                self.follow(template, line, Pass::Padded).or(Err(none))?;
+                let value = &mut self.values[protocol];
+                value.end = value.start + line[value.clone()].trim_ascii_end().len();
+            }
+            Ok(()) => {}
         }
         Ok(&self.values)
     }
@@ -170,7 +178,10 @@ impl Reader {
         let (variable, next) = (&template.variables[index], template.variables.get(index + 1));
         let Step { at: start, fork, upstreams, .. } = self.steps[from];
         let (text, kind, end) = (&line[start..], variable.kind, &*variable.end);
-        let (shortest, reach) = lengths(variable, template.escape, text);
+        let (shortest, mut reach) = lengths(variable, template.escape, text);
+        if self.pass == Pass::Padded && template.protocol == Some(index) && reach > 0 {
+            reach += text[reach..].iter().take_while(|&&byte| byte == b' ').count();
+        }
         self.look_at(reach, index)?;
         // Only a client can make the next value begin with the rest of a list's separator.
         let is_whole_list = matches!(kind, Kind::Upstreams(_)) && next.is_none_or(|it| !it.kind.is_clients());

@@ -18,6 +18,8 @@ pub(super) struct Template {
     pub time: Option<usize>,
     /// `$request`, whose parts are given too.
     pub request: Option<usize>,
+    /// `$server_protocol`.
+    pub protocol: Option<usize>,
     /// Whether the server cuts a long line short in or just before that, which is its last variable and holds no quote.
     pub cuts_requests: bool,
     /// The variable of [`Kind::User`].
@@ -90,6 +92,7 @@ impl Template {
         Ok(Self {
             time: TIMES.into_iter().find_map(find),
             request: find("request"),
+            protocol: find("server_protocol"),
             cuts_requests: false,
             user: variables.iter().position(|variable| variable.kind == Kind::User),
             prefix,

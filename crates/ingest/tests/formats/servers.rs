@@ -131,9 +131,17 @@ fn spaces_after_a_request_are_in_none_of_its_parts() {
 }
 
 #[test]
-#[should_panic(expected = "the line is rejected")]
 fn a_protocol_that_ends_in_spaces_is_read() {
     let format = r#"$remote_addr [$time_local] "$server_protocol" $status"#;
-    let (_, rejected) = column(format, &common_line("192.0.2.1", "HTTP/1.1  "), "status");
+    let read = |protocol, field| column(format, &common_line("192.0.2.1", protocol), field);
+    assert_eq!(read("HTTP/1.1  ", "status"), (vec!["503".into()], 0));
+    assert_eq!(read("HTTP/1.1  ", "server_protocol").0, ["HTTP/1.1"]);
+    assert_eq!(read("GET /a HTTP/1.1", "status"), (vec![], 1));
+}
+
+#[test]
+#[should_panic(expected = "the line is rejected")]
+fn a_user_whose_last_word_is_a_dash_is_read() {
+    let (_, rejected) = column("common", &common_line("192.0.2.1 - Acme -", "GET /a HTTP/1.1"), "status");
     assert_eq!(rejected, 0, "the line is rejected");
 }
