@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, anyhow, ensure};
 use safezone_rules::RuleSet;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
 use self::file::Rule;
 use self::promql::{Meaning, Recordings};
@@ -38,16 +38,16 @@ pub struct Import {
 /// A rule file, or the Prometheus Operator's `PrometheusRule`.
 #[derive(Deserialize)]
 struct Document {
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_empty")]
     groups: Vec<Group>,
     spec: Option<Box<Self>>,
 }
 
 #[derive(Deserialize)]
 struct Group {
-    #[serde(default)]
+    #[serde(default, deserialize_with = "texts")]
     labels: BTreeMap<String, String>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_empty")]
     rules: Vec<Entry>,
 }
 
@@ -59,10 +59,20 @@ struct Entry {
     expr: String,
     r#for: Option<String>,
     keep_firing_for: Option<String>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "texts")]
     labels: BTreeMap<String, String>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "texts")]
     annotations: BTreeMap<String, String>,
+}
+
+/// Prometheus takes a key with no value for an empty one, as it is once all that was under it has been commented out.
+fn or_empty<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(yaml: D) -> Result<T, D::Error> {
+    Ok(Option::deserialize(yaml)?.unwrap_or_default())
+}
+
+fn texts<'de, D: Deserializer<'de>>(yaml: D) -> Result<BTreeMap<String, String>, D::Error> {
+    let texts: BTreeMap<String, Option<String>> = or_empty(yaml)?;
+    Ok(texts.into_iter().map(|(name, text)| (name, text.unwrap_or_default())).collect())
 }
 
 /// What a rule file does not say of the fleet.

@@ -189,6 +189,23 @@ fn a_new_import_can_be_applied_beside_one_of_the_last_release() {
 }
 
 #[test]
+fn a_key_with_no_value_is_empty_as_in_prometheus() {
+    let yaml = "groups:
+- name: idle
+  rules:
+- name: web
+  labels:
+  rules:
+  - alert: A
+    expr: sum(rate(r[1m])) > 1
+    labels:
+    annotations: { a: , b: 1.50, c: no, d: 'null' }
+";
+    let text = prometheus(yaml, &Fleet::default()).unwrap().text.unwrap();
+    assert!(text.contains(r#"annotations = { a = "", b = "1.50", c = "no", d = "null" }"#), "{text}");
+}
+
+#[test]
 fn a_file_with_no_alerts_or_a_misspelt_setting_is_refused() {
     let error = |yaml| prometheus(yaml, &Fleet::default()).unwrap_err().to_string();
     assert_eq!(error("scrape_configs: []"), "it has no alert under `groups`");

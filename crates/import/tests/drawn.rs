@@ -25,6 +25,8 @@ type Samples = BTreeMap<String, [Option<f64>; READINGS]>;
 struct Alert<'a> {
     random: &'a mut StdRng,
     is_grouped: bool,
+    /// The sums that have been drawn, each of which could be a recording rule.
+    sums: Vec<String>,
 }
 
 impl Alert<'_> {
@@ -39,8 +41,10 @@ impl Alert<'_> {
         ])
     }
 
-    fn sum(&self, inner: &str) -> String {
-        format!("sum by ({}) ({inner})", if self.is_grouped { "c" } else { "" })
+    fn sum(&mut self, inner: &str) -> String {
+        let sum = format!("sum by ({}) ({inner})", if self.is_grouped { "c" } else { "" });
+        self.sums.push(sum.clone());
+        sum
     }
 
     fn total(&mut self, may_be_zero: bool) -> String {
@@ -204,11 +208,22 @@ fn scraped(samples: &Samples) -> Vec<Value> {
     input
 }
 
+/// A rule file with the alert, which reads these sums from recording rules.
+fn rule_file(expr: &str, recorded: &[String]) -> String {
+    let (mut expr, mut rules) = (expr.to_owned(), Vec::new());
+    for (nth, sum) in recorded.iter().enumerate() {
+        let name = format!("recorded:{nth}");
+        expr = expr.replace(sum, &name);
+        rules.push(json!({ "record": name, "expr": sum }));
+    }
+    rules.push(json!({ "alert": "A", "expr": expr }));
+    json!({ "groups": [{ "rules": rules }] }).to_string()
+}
+
 /// The groups for which the imported alert fires.
-fn firing(expr: &str, is_grouped: bool, mut input: Vec<Value>) -> Vec<&'static str> {
-    let file = json!({ "groups": [{ "rules": [{ "alert": "A", "expr": expr }] }] }).to_string();
-    let import = safezone_import::prometheus(&file, &Default::default()).unwrap();
-    let text = import.text.unwrap_or_else(|| panic!("{expr}: {:?}", import.notes));
+fn firing(file: &str, is_grouped: bool, mut input: Vec<Value>) -> Vec<&'static str> {
+    let import = safezone_import::prometheus(file, &Default::default()).unwrap();
+    let text = import.text.unwrap_or_else(|| panic!("{file}: {:?}", import.notes));
     let rules = RuleSet::parse_new(&format!("weight_field = '__weight__'\n{text}")).unwrap();
     input.push(json!({ "times": 0, "record": {} }));
     let expected = json!({ "rule": "A", "at": "250s", "status": "SAFE" });
@@ -236,10 +251,12 @@ fn drawn_alerts_give_the_verdict_of_promtool() {
     let test = |seed: u64| {
         let random = &mut StdRng::seed_from_u64(seed);
         let is_grouped = random.random();
-        let marked = Alert { random, is_grouped }.whole();
+        let mut alert = Alert { random, is_grouped, sums: Vec::new() };
+        let (marked, sums) = (alert.whole(), alert.sums);
         let expr = marked.replace(['«', '»'], "");
         let samples = draw_samples(random, &expr);
-        let ours = zeros(&firing(&expr, is_grouped, scraped(&samples)));
+        let file = rule_file(&expr, if random.random_ratio(1, 3) { &sums } else { &[] });
+        let ours = zeros(&firing(&file, is_grouped, scraped(&samples)));
         let all = zeros(if is_grouped { &GROUPS } else { &[""] });
         let filled = marked.replace('«', "(").replace('»', &format!(" or {all})"));
         // A group that has no series at all need not be known.
