@@ -16,7 +16,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -84,12 +84,12 @@ class Week:
         self.claims = [threading.Lock() for _ in range(SITES)]
         # With the churn and the rolling restart, that makes at most three sites down.
         self.dark_culprit = threading.Lock()
-        self.is_over = threading.Event()
+        self.is_over, self.is_fed = threading.Event(), threading.Event()
 
     def run(self) -> None:
         with ThreadPoolExecutor(2 * SITES) as pool:
+            feeds, chores = [pool.submit(self.feed, site) for site in range(SITES)], []
             try:
-                chores = [pool.submit(self.feed, site) for site in range(SITES)]
                 time.sleep(WINDOW_S + LEASE_S)
                 self.apply(1)
                 chores += [pool.submit(chore) for chore in (self.churn, self.roll, self.fail_over, self.edit)]
@@ -97,7 +97,10 @@ class Week:
                 list(pool.map(self.stage_incidents, RULES))
             finally:
                 self.is_over.set()
-        for chore in chores:
+                # Pages are judged until the last chore has ended, and with no traffic `sales` would truly fall.
+                wait(chores)
+                self.is_fed.set()
+        for chore in feeds + chores:
             chore.result()
 
     def note(self, event: str) -> None:
@@ -106,7 +109,7 @@ class Week:
 
     def feed(self, site: int) -> None:
         client = web.Client(self.cluster.sites[site].url)
-        while not self.is_over.wait(BATCH_S - (now() + site / SITES * BATCH_S) % BATCH_S):
+        while not self.is_fed.wait(BATCH_S - (now() + site / SITES * BATCH_S) % BATCH_S):
             client.call("/v1/records", batch(site, self.faults[site]), {"Content-Type": "application/x-ndjson"})
 
     @contextlib.contextmanager

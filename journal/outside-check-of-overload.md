@@ -24,7 +24,7 @@ All are of `83205b65`, and each was made once.
 |---|--:|---|
 | `stories.py` | 75% | 57 of 59 held. The two of the open bugs above **failed**, as expected |
 | `week.py --seed 9911` | 72% | Held, with 63 incidents and 151 outages |
-| `week.py --seed 9912 --seconds 240` | 44% | **Failed**: both receivers had a false page of `sales`, at 277.7 s. It is not traced |
+| `week.py --seed 9912 --seconds 240` | 44% | **Failed**: both receivers had a false page of `sales`, at 277.7 s. [That was a mistake of the check](bugs/week-stops-its-traffic-before-its-end.md) |
 | `groups.py --seed 9231` | 74% | **Failed**: [a silent key waited for a large site](bugs/silent-key-waits-for-a-large-site.md), and one of 71,948 checks of Alertmanager found a resolution 1 s late |
 | `groups.py --seed 9902` | 63% | **Failed** 2 of 8,116 checks of the webhook. In the one that was read, the record has the page that the judge lacks. It seems to drop a replacing page as a repeat after a blackout |
 | `every_key.py --seed 9931 --overloads --down` | 51% | Held |
