@@ -114,7 +114,8 @@ impl Own {
         let reason = (doubted.find_map(|summary| summary.reason.as_ref()))
             .or(lacks_a_value.then_some(&Reason::OUT_OF_DOMAIN));
         let decisive = summaries().filter(|summary| summary.firing == across);
-        let cut = decisive.filter_map(|summary| summary.cut.as_ref()).max_by_key(|cut| cut.tick);
+        let cuts = decisive.filter_map(|summary| summary.fires_on.as_ref().or(summary.cut.as_ref()));
+        let cut = cuts.max_by_key(|cut| cut.tick);
         let gist = Gist::of(reason, cut.map(|_| across))?;
         // A key that is not watched may be across.
         let has_no_side = reason.is_some() && !across && summaries().any(|summary| summary.lacks_keys);

@@ -41,6 +41,22 @@ impl<P: Prover + ?Sized> Monitor<P> {
         cuts.filter(|cut| Some(cut.tick) > calm_at).max_by_key(|cut| cut.tick).cloned().unwrap_or(latest)
     }
 
+    /// A cut between two rounds is only of the keys that were asked for, so any other may have recovered by then. This is
+    /// one of the same sites on which a key is known to be across.
+    fn cut_in_place_of(&self, between: &Cut, is_whole: bool) -> Option<Arc<Cut>> {
+        (self.rule().is_keyed() && between.tick > self.keys.round()).then_some(())?;
+        let (slot, watch) = self.keys.marked(Mark::ShownAcross).next()?;
+        let cover = self.cover.as_ref().filter(|cover| self.keys.settled_through(slot) >= cover.tick);
+        let cuts =
+            [(watch.cut(), &watch.flaw)].into_iter().chain(cover.map(|it| (it.cut.as_ref(), &it.flaw)));
+        let has_its_sites = |cut: &&Arc<Cut>| {
+            (cut.fleet_version, &cut.excluded) == (between.fleet_version, &between.excluded)
+                && cut.inputs.iter().map(|it| it.site).eq(between.inputs.iter().map(|it| it.site))
+        };
+        let cuts = cuts.filter_map(|(cut, flaw)| cut.filter(|_| flaw.is_none() == is_whole));
+        cuts.filter(has_its_sites).max_by_key(|cut| cut.tick).cloned()
+    }
+
     /// The `latest` cut, unless that lies between two rounds and ended a `keep_firing_for`. Only the keys whose waits ended
     /// were looked at there. They were back at the round before too, and every other key was checked at that.
     fn cut_with_no_key_across(&self, latest: Arc<Cut>) -> Arc<Cut> {
@@ -114,10 +130,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 || self.keys.any(Mark::Undecided);
             let is_whole = flaw.is_none();
             let has_unknown_alerts = self.keys.any(Mark::Unknown);
+            let fires_on = cut.as_ref().and_then(|cut| self.cut_in_place_of(cut, is_whole));
             self.summary = Some(Summary {
                 reason,
                 firing,
                 cut,
+                fires_on: fires_on.filter(|cut| scope.can_date(cut)),
                 is_whole,
                 lacks_a_value,
                 lacks_keys,

@@ -249,6 +249,30 @@ fn a_grouped_rule_fires_only_on_a_cut_on_which_a_key_is_across() {
     );
 }
 
+/// Bolt's recovery is put off for its site's first records, so bolt alone is cut at each tick. Acme recovers meanwhile.
+#[test]
+fn a_grouped_rule_does_not_fire_on_a_cut_between_two_rounds_that_was_only_of_other_keys() {
+    for (back_ms, well_ms) in (0..1_500).step_by(300).flat_map(|it| [300, 600, 900].map(|ms| (it, ms))) {
+        let mut stage = settled(1, ERRORS);
+        stage.set(1, "bolt", FAILING);
+        stage.run(5_000);
+        stage.stop(1);
+        stage.run(12_000);
+        stage.set(0, "acme", FAILING);
+        stage.run(3_000 + back_ms);
+        stage.set(1, "bolt", HEALTHY);
+        stage.restart(1);
+        stage.run(well_ms);
+        stage.set(0, "acme", HEALTHY);
+        let (machine, now) = stage.first();
+        let well_at = machine.now(now).tick();
+        let story = stage.run(5_000);
+        let own = stage.changes.iter().filter(|it| it.group.is_empty()).filter_map(|it| it.status.decision());
+        let last = own.filter(|it| it.across).map(|it| it.cut.tick).max().unwrap();
+        assert!(last < well_at, "it fires on a cut with no key across: {back_ms} {well_ms} {story}");
+    }
+}
+
 #[test]
 fn small_sites_get_their_releases_although_the_largest_settles_every_round() {
     let mut stage = with_many_keys();
