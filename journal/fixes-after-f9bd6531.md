@@ -37,9 +37,9 @@ In the second collapse the whole machine stalled for a second, and most sites we
 
 ## Seen, and not traced
 
-- A keyed rule was once FIRING on a cut with no key across, 1.3 s after a restarted site returned from maintenance.
+- A keyed rule was once FIRING on a cut with no key across, 1.3 s after a restarted site returned from maintenance. [That is now fixed](bugs/keyed-rule-fires-on-a-cut-of-other-keys.md).
 - On cores that were seven times oversubscribed, one run of `checks/promises.py --short` broke the judges of acknowledgements and of cuts, beside a site on an old disk.
-- Rows of zeros grew the leader's book by 17,000 statements a second, to 3.9 million. No run was long enough to see that stop.
+- Rows of zeros grew the leader's book by 17,000 statements a second, to 3.9 million. No run was long enough to see that stop. [They are now bounded](bugs/rows-of-zeros-outgrow-the-book.md).
 
 ## Not done
 

@@ -25,4 +25,4 @@ The second run broke no promise. The first had 39 polls that were UNCERTAIN on a
 **Test.** `a_site_that_leaves_costs_nothing_for_the_calm_keys_that_it_never_had` counts 23,122 bytes without the fix, where 465 will do.
 
 **A lead.** Keys with too few records for a floor stay pushed, and a site keeps a row of zeros for each for one or two hours. So the book grew by 17,000 statements a second throughout, to 3.9 million.
-Each departure still costs by those. No run was long enough to see where that ends.
+Each departure still costs by those. [They are now bounded](rows-of-zeros-outgrow-the-book.md).

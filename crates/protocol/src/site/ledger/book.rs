@@ -306,11 +306,9 @@ impl Book {
         let keys = self.spared.join(indexed.members(&slots), bucket, self.hashing);
         let (mode, said) =
             self.held.get(&bucket).map_or((Mode::Owe, &default), |it| (it.mode_at(tick), &it.said));
-        let said = if self.spared.is_crowded && said.mode() == Mode::Push && keys.is_empty() {
-            &default
-        } else {
-            said
-        };
+        // Nobody has asked for the row of zeros that a key leaves behind, so there must be credit to spare for it.
+        let keeps_zeros = !self.spared.is_crowded && self.held.len() <= self.credit;
+        let said = if !keeps_zeros && said.mode() == Mode::Push && keys.is_empty() { &default } else { said };
         let statement = self.chooser.choose(mode, said, &keys);
         let is_short = !self.left_out.is_empty() || self.unasked >= self.credit;
         let was_left_out = is_short.then(|| self.left_out.remove(&bucket)).flatten();

@@ -397,6 +397,24 @@ fn a_site_in_any_flood_pushes_zeros_only_for_a_named_key_that_it_is_sure_of() {
     assert_eq!(rows(&rig), [false; 3]);
 }
 
+/// Each key is asked for, and has a record here for one beat.
+#[test]
+fn rows_of_zeros_for_keys_that_have_left_stay_within_the_credit() {
+    let mut rig = Rig::new(ERRORS, 26);
+    rig.order.credit = 100;
+    for wave in 0..30 {
+        let keys = Vec::from_iter((0..20).map(|nth| format!("{wave}-{nth}")));
+        rig.seal(table(keys.iter().map(|key| (key, [1, 0]))));
+        keys.iter().for_each(|key| rig.direct(key, Mode::Push));
+        rig.exchange();
+    }
+    rig.seal(Some(Table::new()));
+    rig.exchange();
+    let rows = rig.held.values().filter(|it| **it != Statement::Pushes(Default::default())).count();
+    assert!((1..=100).contains(&rows), "{rows} rows");
+    assert!(!rig.window().crowded);
+}
+
 #[test]
 fn a_site_that_is_out_of_window_skips_ticks_and_keeps_its_progress() {
     let mut rig = Rig::new(ERRORS, 26);
