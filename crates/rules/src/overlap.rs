@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::duration::TICK_MS;
 use crate::error::Mistake;
-use crate::{Field, MAX_SOURCE_BYTES, Rule, RuleSet, file};
+use crate::{Field, FieldKind, MAX_SOURCE_BYTES, Rule, RuleSet, file};
 
 /// Stands between the applied file and the earlier ones. Stores and logs hold it.
 const HEADING: &str = "\n# Earlier versions of some rules, which decide until the given ticks.\n";
@@ -208,6 +208,18 @@ impl Rule {
         self.is_keyed()
             && self.by_names == old.by_names
             && self.translate_keys_of(old).is_none_or(|keys| keys.can_split() || keys.can_merge())
+    }
+
+    /// A name in `by` whose numbers have other `decimals` than under an `old` version with the same `by`, so that no key stays.
+    pub fn key_with_other_decimals_than(&self, old: &Self) -> Option<&str> {
+        let decimals = |rule: &Self, nth: usize| match rule.recipe.kind_in_key(rule.by[nth].field()?)? {
+            FieldKind::Number { decimals } => Some(*decimals),
+            _ => None,
+        };
+        let differs =
+            |nth: &usize| decimals(self, *nth).zip(decimals(old, *nth)).is_some_and(|(a, b)| a != b);
+        (self.by_names == old.by_names).then_some(())?;
+        (0..self.by.len()).find(differs).map(|nth| self.by_names[nth].as_str())
     }
 }
 

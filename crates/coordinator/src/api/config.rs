@@ -174,6 +174,9 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
         Ok((rules.replacing(if is_behind { &rules } else { &set }, tick.0), rules, of_tables))
     };
     let (deciding, rules, of_tables) = aside(plan).await?;
+    if !is_behind {
+        check_keys_stay(&before, &rules).map_err(ApiError::bad_request)?;
+    }
     let already_running = running.set.file().source() == rules.source();
     let switches = switches(if already_running { &running.set } else { &deciding });
     let mut differences = running.set.file().diff(&rules);
@@ -217,6 +220,29 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
         );
     }
     Ok(applied)
+}
+
+/// Refuses other `decimals` for the keys of a rule with open pages. A page is known by its key, so each would end and come again.
+fn check_keys_stay(before: &Stored, rules: &RuleSet) -> Result<(), String> {
+    for edited in rules.rules() {
+        let respelled = |set: &RuleSet| {
+            edited.key_with_other_decimals_than(set.rules().iter().find(|rule| rule.name == edited.name)?)
+        };
+        // While an earlier version decides, an edit may go back to its decimals, or keep those that are coming.
+        let Some(field) = respelled(&before.rules.set).and(respelled(before.rules.set.file())) else {
+            continue;
+        };
+        let is_open = |row: &&StateRow| row.state().is_some_and(|state| state.incident.is_some());
+        let (name, count) = (&edited.name, before.alerts.of_rule(&edited.name).filter(is_open).count());
+        let incidents = if count == 1 { "incident" } else { "incidents" };
+        if count > 0 {
+            return Err(format!(
+                "other `decimals` for {field} would page {count} open {incidents} of {name} again, under new keys; \
+                 wait until none is open, or rename the rule to accept that"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A warning for each rule whose edit makes some alert wait out its `for` from the start again.

@@ -72,15 +72,17 @@ enum Packet {
 
 type Customers = BTreeMap<String, [i128; 2]>;
 
-/// A rule that is grouped by a category has the customers which that does not list together, as "other".
+/// A rule that is grouped by a category has the customers which that does not list together, as "other". One that is
+/// grouped by a number has those that are numbers, with its decimals.
 fn as_keys_of<'a>(rule: &Rule, customers: &'a Customers) -> Cow<'a, Customers> {
     let key = |name: &str| rule.group_value(&rule.by[0], name);
-    if key("unlisted").as_deref() != Some("other") {
+    if key("unlisted").is_some_and(|it| it != "other") {
         return Cow::Borrowed(customers);
     }
     let mut keys = Customers::new();
     for (name, [requests, errors]) in customers {
-        let sums = keys.entry(key(name).unwrap()).or_default();
+        let Some(key) = key(name) else { continue };
+        let sums = keys.entry(key).or_default();
         *sums = [sums[0] + requests, sums[1] + errors];
     }
     Cow::Owned(keys)

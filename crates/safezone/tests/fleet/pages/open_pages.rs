@@ -131,6 +131,32 @@ async fn a_storm_names_the_customer_that_is_worst_now_and_that_notifies_nobody()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn other_decimals_for_a_key_are_refused_while_its_page_is_open() -> Result<()> {
+    let config = |name, decimals| {
+        format!(
+            "fields = {{ x.type = 'number', v = {{ type = 'number', decimals = {decimals} }} }}
+            rule = [{{ name = '{name}', value = 'mean(x)', above = 10, by = ['v'] }}]"
+        )
+    };
+    let fleet = SmallFleet::start(Spec::new(BINARY, config("r", 1), 1), &[]).await?;
+    let client = crate::harness::client(&fleet.cluster.urls(safezone_lab::cluster::Role::Coordinator));
+    fleet.send(0, r#"{"v": 1.5, "x": 100}"#.to_owned()).await?;
+    fleet.until("/v1/rules/r/group?v=1.5", |it| it["incident"]["state"] == "open").await?;
+    for (decimals, is_dry_run) in [(2, true), (2, false), (0, false)] {
+        let refusal = format!("{:#}", client.apply(&config("r", decimals), is_dry_run).await.unwrap_err());
+        assert!(
+            refusal.contains("other `decimals` for v would page 1 open incident of r again"),
+            "{refusal}"
+        );
+    }
+    client.apply(&config("renamed", 2), true).await?;
+    fleet.send(0, r#"{"v": 1.5, "x": -100}"#.to_owned()).await?;
+    let is_taken = async || client.apply(&config("r", 2), false).await.ok();
+    wait_until("the edit is taken once the page has ended", PATIENCE, is_taken).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_edit_warns_if_it_restarts_a_wait() -> Result<()> {
     let config = CONFIG.replace("above", "for = '1m', above");
     let fleet = SmallFleet::start(Spec::new(BINARY, &config, 1), &[]).await?;
