@@ -1,6 +1,6 @@
 # Some bulk work was done outside the budget of the leader's step
 
-**Fixed.** Found by the outside review of ff81bee6, by reading. It is the likely cause of the stalls of up to 4 s at a cold start with a million keys, which were not run again.
+**Partly fixed.** Found by the outside review of ff81bee6, by reading. It is the likely cause of the stalls of up to 4 s at a cold start with a million keys, which were not run again.
 
 **Cause.** Leases, judging and publishing wait for the inputs that are queued, which is sound only while each input is cheap.
 
@@ -16,3 +16,5 @@ and no other large round begins until it is stored. The driver takes inputs for 
 **Cost.** A site on probation returns a step later. An edit in a storm is answered only once the round has ended, but other rules now go on meanwhile.
 
 **What is left.** An edit still looks once at each stored alert, and one that redefines a rule hands all of that rule's alerts over in one step.
+A frame is decoded whole, and at a cold start a site's first has all of its statements. `a_cold_start_takes_no_more_in_one_step_for_ten_times_the_keys` is expected to fail for that:
+ten times the keys take 5,017 statements in one step where they took 501, and no more looks at keys. There was no time to try decoding a frame in parts.

@@ -2,7 +2,7 @@
 
 **Open** for a keyed rule in a storm. After a million keys have fired and recovered, a plain rule answers within 3 s and the keyed one within 15, given cores to spare. [The journal](../storm-timeline.md) has what did that.
 A start still reads the whole log, so its time grows with that. `checks/mass_change.py --keys 1000000 --restart-in-storm` times it, and `an_order_is_answered_before_many_keys_are_restated` holds the sites' part.
-`a_calm_key_is_served_in_time_after_every_coordinator_has_restarted_in_a_storm` is expected to fail: no key is served until every firing one has been cut. No test in CI shows the reading of the log. There was no time to try a fix for either.
+`a_calm_key_is_served_in_time_after_every_coordinator_has_restarted_in_a_storm` is expected to fail: no key is served until every firing one has been cut. So is `a_start_does_not_wait_for_the_changes_that_are_no_longer_in_force`, which counts what a start reads. There was no time to try a fix for either.
 
 ## As it was found
 
@@ -24,5 +24,5 @@ The cores were 94% busy. Seed 5405 had a gap of 3.5 s at 7b2f9016, which was the
 
 **What is left to try.** Let the second's wait run while the store is read, if that keeps terms rising. Or read the current state first, and the history afterwards.
 
-**The test.** `taskset -c 0 python3 checks/silent_flood.py NEW_FOLDER` is expected to fail, and runs only on request. CI has no test of it, since the time goes into the daemon's reading of the store, which no story or plan runs. With the whole cluster on one core, the gap was 7.6 s at 76a9b6d7 and 2.98 s at 010f926, in one run each.
+**The test.** `taskset -c 0 python3 checks/silent_flood.py NEW_FOLDER` is expected to fail, and runs only on request. With the whole cluster on one core, the gap was 7.6 s at 76a9b6d7 and 2.98 s at 010f926, in one run each.
 The older build makes fewer changes in that flood, and the difference was not traced further. With cores to spare it passes: 1.7 s at 76a9b6d7, 2.2 s at c576ea75 and 2.3 s at 010f926.

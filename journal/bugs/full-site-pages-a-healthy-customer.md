@@ -1,6 +1,6 @@
 # A healthy customer paged because a full site had turned its records away
 
-**Fixed.** Found by `checks/full_tables.py`, in which about a fifth of all pages were false: 46 of 236, 46 of 212 and 49 of 299.
+**Partly fixed.** Found by `checks/full_tables.py`, in which about a fifth of all pages were false: 46 of 236, 46 of 212 and 49 of 299.
 
 **How it showed.** A customer's traffic moved to a site whose table was full. The records that were left at the other sites were across a limit, and all of them together were not.
 
@@ -23,7 +23,8 @@ The seeds 1 to 3 of the check now give no false page, of 605.
 | Waiting for two minutes whatever the margin | 0 of 1,447 | One dropped record kept 20,000 failures from paging. A tester of the fixes showed that with `one-lost-record-withholds-a-page` |
 | Waiting also for a full site that holds the key's incident | not run | A failure elsewhere did not page |
 
-**What is left.** The key still pages on the data at hand in these cases. Only the first has a test, in the last case of the one above.
+**What is left.** The key still pages on the data at hand in these cases. The last case of the test above shows the first.
+`a_customer_does_not_page_for_the_records_that_a_full_site_has_turned_away_and_cannot_list` is expected to fail for the second, and `a_small_failure_pages_in_time_although_a_full_site_has_dropped_one_of_its_records` for the cost.
 
 - The site has dropped one of its records, and so hides all of them for longer than that wait. That takes an edit of the value, or over 65,536 keys between two of its records. The site could say how many it hides, which needs a change of the wire.
 - The site cannot list the keys that it has turned away. Every failing customer that has no records there would otherwise be late.

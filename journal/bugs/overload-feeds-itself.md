@@ -1,7 +1,7 @@
 # A short overload of the sites' paths fed itself
 
 **Open**: it no longer feeds itself, but recovery takes longer than a lease. Seen once by the outside review of ff81bee6, in `at_size`: hundreds of healthy sites stayed missing, at 29 messages a second each.
-`probes_take_every_route_within_a_lease_of_a_full_queue_moving_again` is expected to fail, and shows the cost below. In its model every site is back within a lease, so no test shows the slow return. There was no time to try a quicker recovery. Later collapses of that rig had [another cause too](leaving-sites-cost-by-every-name.md).
+`probes_take_every_route_within_a_lease_of_a_full_queue_moving_again` is expected to fail, and shows the cost below. So is `every_site_is_back_within_a_lease_of_a_full_queue_moving_again`, in which 604 of 800 sites are still missing then. There was no time to try a quicker recovery. Later collapses of that rig had [another cause too](leaving-sites-cost-by-every-name.md).
 
 **Reproducing it.** Starving the leader did not: a standby took over, and the fleet recovered. Nor did the simulator's slow reader, which also holds up the election.
 What did was a queue that the sites share and the leader cannot see, as the proxies of that rig are on busy cores. With 200 real sites, the proxies were held to 9 messages a second for each, where the fleet needs 2.5,

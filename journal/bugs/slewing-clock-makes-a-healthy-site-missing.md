@@ -1,6 +1,6 @@
 # A clock that NTP slewed quickly made a site missing, or moved the fleet's time
 
-**Fixed.** Shown by `slewing_clock_makes_a_healthy_site_missing` and `slewing_leader_moves_the_fleets_time`. Found by a tester of the core.
+**Partly fixed.** Shown by `slewing_clock_makes_a_healthy_site_missing` and `slewing_leader_moves_the_fleets_time`. Found by a tester of the core.
 
 **How it showed.** A wall clock that was 5 s behind was slewed at 83,333 parts per million. At a site, that made its rules UNCERTAIN for most of that minute. At the leader, it took the fleet's time 5 s ahead. No wrong SAFE was seen.
 
@@ -15,4 +15,4 @@
 **Cost.** Three more readings of the kernel's clocks for each reading of the time.
 
 **Soon after boot,** a slew raised the mean correction, and was left out only in part. The mean now counts only once it is within a tenth of the present correction. `a_slew_soon_after_boot_does_not_pass_for_a_bad_crystal` shows it.
-So a crystal that is over 500 parts per million off is allowed for only once NTP has run for nine tenths of the uptime. A slew that has lasted as long looks just like it.
+So a crystal that is over 500 parts per million off is allowed for only once NTP has run for nine tenths of the uptime. A slew that has lasted as long looks just like it, and `a_slew_that_has_lasted_for_most_of_the_uptime_does_not_pass_for_a_bad_crystal` is expected to fail.

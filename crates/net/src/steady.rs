@@ -142,6 +142,13 @@ mod tests {
         assert!(gain_after_boot_ms(20_000, 600_000) >= 1_150);
     }
 
+    /// See journal/bugs/slewing-clock-makes-a-healthy-site-missing.md.
+    #[test]
+    #[should_panic(expected = "the slew has moved a clock")]
+    fn a_slew_that_has_lasted_for_most_of_the_uptime_does_not_pass_for_a_bad_crystal() {
+        assert!(gain_after_boot_ms(83_333, 600_000).abs() <= 40, "the slew has moved a clock");
+    }
+
     #[test]
     fn the_steady_clock_runs_on_while_the_machine_sleeps() {
         assert_eq!([gain_ms(0, 0, 200, 10), gain_ms(0, 0, 40_000, 10)], [200, 40_000]);

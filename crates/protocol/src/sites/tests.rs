@@ -468,15 +468,14 @@ fn the_gaps_in_a_late_report_count_and_those_in_an_overtaken_one_do_not() {
     assert!(!is_filling(&coordinator, 3650));
 }
 
-/// All messages share one queue, which carries six a second for each site, and stands still for the first 15 s. A probe on every
-/// route and its answers are six messages.
-fn after_a_full_queue(until_ms: u64) -> SiteTracker {
-    const SITES: u32 = 500;
+/// All messages share one queue, which carries 3,000 a second, and stands still for the first 15 s. A probe on every route and
+/// its answers are six messages.
+fn after_a_full_queue(sites: u32, until_ms: u64) -> SiteTracker {
     let mut coordinator = Coordinator::new();
-    coordinator.stored.fleet = Arc::new(Fleet::of((0..SITES).map(|site| format!("site-{site}"))));
+    coordinator.stored.fleet = Arc::new(Fleet::of((0..sites).map(|site| format!("site-{site}"))));
     coordinator.take_over(0);
     let (mut queue, mut free_ms) =
-        (std::collections::VecDeque::from_iter((0..SITES).map(|site| (0, 0, SiteId(site)))), 15_000);
+        (std::collections::VecDeque::from_iter((0..sites).map(|site| (0, 0, SiteId(site)))), 15_000);
     for ms in (0..until_ms).step_by(10) {
         while let Some((_, sent_ms, site)) = queue.pop_front_if(|(due_ms, ..)| *due_ms <= ms) {
             let (report, arrival) =
@@ -488,7 +487,7 @@ fn after_a_full_queue(until_ms: u64) -> SiteTracker {
         tracker.pace_probes(at(ms));
         let probed = tracker.due_probes(at(ms), []);
         probed.iter().for_each(|site| tracker.probe_sent(at(ms), *site));
-        let heartbeats = (0..SITES).filter(|site| u64::from(*site) * 10 == ms % 9_000).map(SiteId);
+        let heartbeats = (0..sites).filter(|site| u64::from(*site) * 10 == ms % 9_000).map(SiteId);
         for (site, cost_ms) in
             probed.into_iter().map(|site| (site, 2)).chain(heartbeats.map(|site| (site, 0)))
         {
@@ -501,7 +500,7 @@ fn after_a_full_queue(until_ms: u64) -> SiteTracker {
 
 #[test]
 fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
-    let tracker = after_a_full_queue(45_000);
+    let tracker = after_a_full_queue(500, 45_000);
     assert_eq!(tracker.members().filter(|site| !tracker.is_present(*site)).count(), 0);
 }
 
@@ -509,11 +508,23 @@ fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
 #[test]
 #[should_panic(expected = "probes are still slowed")]
 fn probes_take_every_route_within_a_lease_of_a_full_queue_moving_again() {
-    let tracker = after_a_full_queue(25_000);
+    let tracker = after_a_full_queue(500, 25_000);
     assert!(
         tracker.members().all(|site| tracker.needs_every_route(at(25_000), site)),
         "probes are still slowed"
     );
+}
+
+/// See journal/bugs/overload-feeds-itself.md.
+#[test]
+#[should_panic(expected = "healthy sites are still missing")]
+fn every_site_is_back_within_a_lease_of_a_full_queue_moving_again() {
+    let missing = |until_ms| {
+        let tracker = after_a_full_queue(800, until_ms);
+        tracker.members().filter(|site| !tracker.is_present(*site)).count()
+    };
+    assert_eq!(missing(45_000), 0);
+    assert_eq!(missing(25_000), 0, "healthy sites are still missing");
 }
 
 /// The disk was copied after a start at 0 s that no leader had heard. Process 2 then took the log to 5. The copy was put back,

@@ -246,6 +246,30 @@ fn a_failure_that_no_few_records_could_explain_pages_without_the_full_site() {
     }
 }
 
+/// Its 9,000 good requests there are among more keys than the site can list. See journal/bugs/full-site-pages-a-healthy-customer.md.
+#[test]
+#[should_panic(expected = "a healthy customer has paged")]
+fn a_customer_does_not_page_for_the_records_that_a_full_site_has_turned_away_and_cannot_list() {
+    let mut stage = settled(1, ERRORS);
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::ALL);
+    stage.set(0, "new", [100, 100]);
+    stage.run(10_000);
+    stage.set(2, "new", [9_000, 0]);
+    stage.run(5_000);
+    assert!(crate::incidents::pages(&stage).is_empty(), "a healthy customer has paged");
+}
+
+/// The full site has dropped one good request of it. See journal/bugs/full-site-pages-a-healthy-customer.md.
+#[test]
+#[should_panic(expected = "the page is late")]
+fn a_small_failure_pages_in_time_although_a_full_site_has_dropped_one_of_its_records() {
+    let mut stage = settled(1, ERRORS);
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"new")]));
+    stage.set(0, "new", [100, 100]);
+    stage.run(3_000);
+    assert_eq!(crate::incidents::pages(&stage).len(), 1, "the page is late");
+}
+
 /// A key fails only as it finds room, so it has all of its `for` ahead of it, and SAFE is the true answer.
 fn assert_safe_once_it_has_room(make_room: impl Fn(&mut Stage, &str)) {
     let rule = format!("{ERRORS}for = '2m'\nwindow = '10s'\nmax_groups = 10");

@@ -111,6 +111,31 @@ fn an_edit_of_the_rules_the_fleet_or_a_table_does_not_finish_a_storms_round_at_o
     }
 }
 
+/// No standby has a mirror, so the sites state every key again. Half of the keys fire, and the others are in debt at one site.
+/// See journal/bugs/bulk-work-escapes-the-steps-budget.md.
+#[test]
+#[should_panic(expected = "a site's first frame is decoded in one step")]
+fn a_cold_start_takes_no_more_in_one_step_for_ten_times_the_keys() {
+    let [few, many] = [500, 5_000].map(|keys| {
+        let mut stage = Stage::keyed(1, crate::floods::ERRORS);
+        let bounds = Bounds { slice: 20, changes_per_step: 100, report_bytes: 1_500, ..Bounds::default() };
+        for nth in 0..keys {
+            stage.set(0, &format!("c{nth}"), [100, 100]);
+            stage.set(1, &format!("c{nth}"), [100_000 * (nth % 2) + 1, 0]);
+        }
+        stage.run(10_000);
+        stage.restore(stage.back_up());
+        stage.set_bounds(bounds);
+        (stage.work_of_step, stage.work_of_report) = Default::default();
+        stage.run(60_000);
+        assert_eq!([stage.answer_for("c0"), stage.answer_for("c1")], [Some("FIRING"), Some("SAFE")]);
+        assert_eq!(stage.work_of_report, Work::default());
+        stage.work_of_step
+    });
+    assert!(many.looks < 2 * few.looks, "{many:?}, against {few:?}");
+    assert!(many.statements < 2 * few.statements, "a site's first frame is decoded in one step: {many:?}");
+}
+
 #[test]
 fn the_reports_of_a_site_on_probation_wait_for_a_step_like_any_other() {
     let mut stage = settled("", Bounds::default());

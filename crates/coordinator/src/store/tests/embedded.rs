@@ -131,3 +131,22 @@ async fn a_write_that_was_given_up_puts_no_earlier_note_back() {
     let directory = tempfile::tempdir().unwrap();
     assert_a_late_write_puts_no_note_back(open(directory.path(), AMPLE).await).await;
 }
+
+/// A coordinator stands only once its store is open. See journal/bugs/cold-start-with-a-long-history-is-late.md.
+#[tokio::test]
+#[should_panic(expected = "a start reads the whole history")]
+async fn a_start_does_not_wait_for_the_changes_that_are_no_longer_in_force() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), AMPLE).await;
+    assert!(author.claims(0, 5).await);
+    for tens in 0..10 {
+        let changes = Vec::from_iter((1..=10).map(|count| ("a", 10 * tens + count)));
+        assert!(author.commits(commit(5, &changes)).await);
+    }
+    drop(author);
+
+    let author = open(directory.path(), AMPLE).await;
+    assert_eq!(author.status("a"), Some(epoch(5, 100)));
+    let read = author.changes_after(Epoch(0)).map_or(0, |changes| changes.len());
+    assert!(read < 100, "a start reads the whole history");
+}

@@ -44,6 +44,11 @@ fn terms_seen(outcome: &Outcome, from_ms: u64, until_ms: u64) -> usize {
 
 /// The delays of alerts whose leader freezes, together with the store's, as it sends the alert's commit.
 fn delays_ms_across(regions: Regions, seeds: std::ops::Range<u64>) -> Vec<u64> {
+    delays_ms_across_election(700, regions, seeds)
+}
+
+/// The same if the store takes so long to elect.
+fn delays_ms_across_election(election_ms: u64, regions: Regions, seeds: std::ops::Range<u64>) -> Vec<u64> {
     let delay_ms = |seed| {
         // The flood moves through the beat, and the store stalls first so that the commit does not get in.
         let at = 0.5 + 0.002 * (seed % 15) as f64;
@@ -52,7 +57,8 @@ fn delays_ms_across(regions: Regions, seeds: std::ops::Range<u64>) -> Vec<u64> {
             plan(seed, 8, &format!("push = [{{ kind = 'surge', curve = {curve:?} }}]"));
         let freeze =
             |for_ms, fault| Episode { cue: Some(Cue::Commit), ..episode(crossing_ms - 200, for_ms, fault) };
-        plan.episodes = vec![freeze(10_000, Fault::Pause(Target::Leader)), freeze(700, Fault::StoreStall)];
+        plan.episodes =
+            vec![freeze(10_000, Fault::Pause(Target::Leader)), freeze(election_ms, Fault::StoreStall)];
         let outcome = run_kept(&Plan { regions, round_trip_ms: 180..=200, ..plan });
         first_seen_ms(&outcome, State::Firing, 0).saturating_sub(crossing_ms)
     };
@@ -417,4 +423,31 @@ fn a_passing_delay_between_coordinators_costs_no_term() {
     let (mut plan, _) = plan(17, 3, FLOOD);
     plan.episodes = vec![episode(38_000, 12_000, Fault::Jam(Target::Standby(1), 40))];
     assert_eq!(terms_seen(&run_kept(&plan), 30_000, 80_000), 1);
+}
+
+/// The checker counts such a coordinator toward the majority only after its wait. Here it is not told of that.
+/// See journal/bugs/failovers-that-take-over-3-s.md.
+#[test]
+#[should_panic(expected = "the wait for the store makes an answer late")]
+fn answers_come_in_time_when_the_majority_returns_with_a_coordinator_that_cannot_read_the_store() {
+    let path = saved::folder().join("restart-without-the-store-delays-a-missing-site.toml");
+    let plan = Saved::load(&path).unwrap().plan;
+    let count_it_at_once = |record: &mut Record| {
+        let is_lost = |it: &&mut promises::FaultSpan| it.kind == promises::FaultKind::TooFewCoordinators;
+        let last = record.faults.iter_mut().filter(is_lost).max_by_key(|it| it.until_ms).unwrap();
+        last.until_ms -= safezone_protocol::coordinator::STORE_WAIT_MS;
+    };
+    run_kept(&plan);
+    for timing in 0..Saved::TIMINGS {
+        let verdict = judge(World::new(&plan.with_timing(timing), None), count_it_at_once).verdict;
+        assert_eq!(verdict.broken, [], "the wait for the store makes an answer late");
+    }
+}
+
+/// An election takes up to twice etcd's timeout, and a retry. See journal/bugs/failovers-that-take-over-3-s.md.
+#[test]
+#[should_panic(expected = "the election makes alerts late")]
+fn alerts_come_in_time_across_an_election_of_an_etcd_with_its_default_timeout() {
+    let delays_ms = delays_ms_across_election(2_100, Regions { round_trip_ms: 70, loss_percent: 2 }, 0..15);
+    assert!(delays_ms[14] <= 3_000, "the election makes alerts late: {delays_ms:?}");
 }
