@@ -7,7 +7,7 @@ use safezone_rules::table::Limits;
 
 use super::{Monitor, Names, Prover, Scope};
 use crate::message::RuleIndex;
-use crate::{Now, SiteId, Tick};
+use crate::{Now, Reason, SiteId, Tick};
 
 /// How an edit changes the sites of a monitor. The lists are sorted.
 #[derive(Clone, Debug)]
@@ -58,6 +58,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         if limits.has_table_of(&self.subject.limits) {
             return;
+        }
+        if let Some(Reason::StoreBehind(site)) = self.blindness
+            && self.rule().lists_limits()
+        {
+            self.mended_rows = Some((site, now.tick()));
         }
         // A restart or an heir looks back, and would judge those ticks by the new limits.
         self.start_no_wait_before(self.watermark().unwrap_or_default().min(now.tick() - 1));

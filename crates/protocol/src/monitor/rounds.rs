@@ -35,8 +35,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     /// The edit that the store lacks. No incident ends meanwhile.
-    fn store_lacks(&self, scope: &Scope) -> Option<Reason> {
-        scope.site_ahead().map(Reason::StoreBehind)
+    pub(super) fn store_lacks(&self, scope: &Scope) -> Option<Reason> {
+        scope.site_ahead().or(self.mended_rows.map(|(site, _)| site)).map(Reason::StoreBehind)
     }
 
     /// Marks every finding at hand as flawed while there is a doubt. It stays so afterward. True if anything is new.

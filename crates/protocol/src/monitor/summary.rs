@@ -91,10 +91,12 @@ impl<P: Prover + ?Sized> Monitor<P> {
             && !scope.is_filling(self.subject.index)
             && !self.awaits_every_key();
         if let Some(cut) =
-            cut.as_ref().filter(|_| are_settled && has_all_at_hand && scope.site_ahead().is_none())
+            cut.as_ref().filter(|_| are_settled && has_all_at_hand && self.store_lacks(scope).is_none())
         {
             self.past.settle(self.keys.round(), cut, scope);
         }
+        let round = self.cover.as_ref().filter(|_| has_all_at_hand).map(|cover| cover.tick);
+        self.mended_rows.take_if(|(_, tick)| round >= Some(*tick) && self.keys.are_settled_at(*tick));
         // While keys are open, bad news goes out at once. The findings do not become whole until those keys are settled,
         // since they may have been proved only over the sites that were at hand.
         let is_urgent = |old: &Summary| match (old.is_whole, flaw.is_none()) {

@@ -193,3 +193,31 @@ fn a_limit_that_was_tightened_while_its_site_was_down_pages_after_a_restore_and_
     stage.run(3_000);
     assert_eq!(stage.answer_for("solo"), Some("FIRING"));
 }
+
+#[test]
+fn a_key_that_fires_by_a_lost_row_is_never_safe_as_that_is_put_back() {
+    for (wait, phase) in
+        ["0s", "5s", "12s"].into_iter().flat_map(|wait| (0..3).map(move |phase| (wait, phase)))
+    {
+        let mut stage = Stage::keyed(1, &format!("{OWN_LIMITS}for = '{wait}'"));
+        stage.keeps_marks = true;
+        stage.set(1, "solo", [1_000, 200]);
+        stage.run(5_000);
+        apply_rows(&mut stage, "solo,0.9");
+        stage.run(3_000);
+        let backup = stage.back_up();
+        apply_rows(&mut stage, "solo,0.1");
+        stage.run(30_000);
+        assert_eq!(stage.answer_for("solo"), Some("FIRING"));
+        stage.restore(backup);
+        stage.run(8_000 + phase * 2_300);
+        apply_rows(&mut stage, "solo,0.1");
+        for ms in (0..30_000).step_by(10) {
+            stage.run(10);
+            assert_ne!(stage.answer_for("solo"), Some("SAFE"), "after {ms} ms, for {wait} in phase {phase}");
+            let is_due = ms > if wait == "12s" { 13_000 } else { 3_000 };
+            assert!(!is_due || stage.answer_for("bolt") == Some("SAFE"), "after {ms} ms, for {wait}");
+        }
+        assert_eq!(stage.answer_for("solo"), Some("FIRING"), "for {wait} in phase {phase}");
+    }
+}
