@@ -8,6 +8,8 @@
 
 **Fix.** If three or more are open and the answers still come about as far apart as single ones did, the receiver gets pages singly for a minute.
 
+So does one that refuses one of several with any status but 400, 413 or 422. At first only 408, 429 and 5xx counted, and an nginx whose `limit_conn` answered 409 refused 285 requests of one storm.
+
 **Test.** `only_a_receiver_that_is_faster_for_several_requests_goes_on_getting_them`.
 
 **Cost.** A receiver with several workers that becomes several times slower in a storm is taken for such a one too.

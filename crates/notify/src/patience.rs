@@ -108,7 +108,9 @@ impl Patience {
         if outcome == Outcome::Taken {
             self.note_taken(times, now);
         }
-        let may_be_overloaded = matches!(outcome, Outcome::Unavailable | Outcome::Refused(500..));
+        // A proxy's limit on connections can answer with any status. These three speak of the body.
+        let may_be_overloaded =
+            !matches!(outcome, Outcome::Taken | Outcome::TimedOut | Outcome::Refused(400 | 413 | 422));
         if (may_be_overloaded || self.only_queues()) && self.width(now) > 1 && !self.open.is_empty() {
             self.singly_until = Some(now + SINGLY_FOR);
         }
@@ -230,14 +232,18 @@ mod tests {
 
     #[test]
     fn a_receiver_that_turns_away_a_second_request_gets_one_at_a_time() {
-        let (start, mut patience) = (Instant::now(), Patience::default());
-        let now = start + LATELY;
-        patience.note_backlog(true, start);
-        let requests = [(); 4].map(|()| patience.open());
-        requests[..2].iter().for_each(|it| patience.close(*it, Outcome::Taken, now));
-        assert_eq!(patience.width(now), 2);
-        patience.close(requests[3], Outcome::Unavailable, now);
-        assert_eq!(patience.width(now), 1);
+        for (outcome, width) in
+            [(Outcome::Unavailable, 1), (Outcome::Refused(409), 1), (Outcome::Refused(400), 2)]
+        {
+            let (start, mut patience) = (Instant::now(), Patience::default());
+            let now = start + LATELY;
+            patience.note_backlog(true, start);
+            let requests = [(); 4].map(|()| patience.open());
+            requests[..2].iter().for_each(|it| patience.close(*it, Outcome::Taken, now));
+            assert_eq!(patience.width(now), 2);
+            patience.close(requests[3], outcome, now);
+            assert_eq!(patience.width(now), width, "after {outcome:?}");
+        }
     }
 
     #[test]

@@ -598,6 +598,32 @@ async fn an_alert_that_alertmanager_refuses_holds_up_no_other() {
 }
 
 #[tokio::test]
+async fn an_incident_whose_page_was_refused_until_its_end_still_fires_at_alertmanager() {
+    let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
+    let ((sender, mut taken), refusals) = (mpsc::unbounded_channel(), Arc::new(AtomicU64::new(0)));
+    let (began, counted) = (Instant::now(), refusals.clone());
+    let take = async move |Json(alerts): Json<Vec<Value>>| {
+        let Some(page) = alerts.iter().find(|it| it["labels"]["rule"] == "slow") else {
+            return StatusCode::OK;
+        };
+        if counted.load(SeqCst) == 0 || began.elapsed() < 3 * PATIENCE {
+            counted.fetch_add(1, SeqCst);
+            return StatusCode::FORBIDDEN;
+        }
+        let _ = sender.send(page["endsAt"].as_str() > alerts[alerts.len() - 1]["endsAt"].as_str());
+        StatusCode::OK
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
+    store.flip();
+    store.elect(&paging_at(&url));
+    while refusals.load(SeqCst) == 0 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    store.flip();
+    assert_eq!(timeout(30 * PATIENCE, taken.recv()).await.expect("it is sent again"), Some(true));
+}
+
+#[tokio::test]
 async fn fleets_that_share_an_alertmanager_have_watchdogs_of_their_own() {
     let mut alertmanager = Receiver::start().await;
     let stores = [(); 2].map(|()| Arc::new(Store::default()));

@@ -18,6 +18,8 @@ pub(crate) enum Fate {
     Foreign,
     /// It is ours, and nothing calls for it.
     Over,
+    /// It would be over, but its rule and its row now give other labels. It is ours unless a fleet of our name repeats it.
+    Relabelled,
     /// Its incident may go on, so it must not lapse.
     MayGoOn,
     /// The same, and the store has an incident of its group. It is over when that one is.
@@ -150,6 +152,8 @@ impl PagingState {
             Fate::MayGoOn
         } else if may_have_our_name && has_our_labels {
             Fate::Over
+        } else if has_our_name && id.is_some_and(|id| self.blanks.contain(id)) {
+            Fate::Relabelled
         } else {
             Fate::Foreign
         }

@@ -183,3 +183,17 @@ fn a_page_that_the_store_has_as_held_is_kept_only_if_that_is_a_backup() {
         assert_eq!(alertmanager.run(&mut world, 5), told);
     }
 }
+
+/// See journal/bugs/restore-strands-a-relabelled-page.md.
+#[test]
+#[should_panic(expected = "it has paged again")]
+fn an_incident_that_goes_on_through_a_loss_of_the_store_is_one_page_although_its_labels_were_edited() {
+    let (mut alertmanager, mut world, id) = after_each_loss().next().unwrap();
+    let relabel = |mut alert: Value| {
+        alert["labels"]["team"] = "former".into();
+        (alert["labels"].to_string(), alert)
+    };
+    alertmanager.open = std::mem::take(&mut alertmanager.open).into_values().map(relabel).collect();
+    world.publish_as(id, "replaced");
+    assert_eq!(alertmanager.run(&mut world, 5), ["firing"], "it has paged again");
+}
