@@ -305,10 +305,22 @@ impl LocalCopy {
         self.history.newest_first().chain(self.history.unpaged.all()).chain(self.statuses.all())
     }
 
+    /// A record has this `version` of a subject. Any edit that made a later one was lost with a store that the other coordinators
+    /// have restored, so its repeat must be made afresh.
+    fn forget_lost_edits(&mut self, subject: Subject, version: Option<u64>) {
+        let Some(version) = version else { return };
+        for edits in self.edits.get_mut(&subject).into_iter().chain([&mut self.idle_calls]) {
+            edits.retain(|(_, edit)| edit.subject != subject || edit.version <= version);
+        }
+    }
+
     /// Takes in all of a record but its states. If it is known which changes will `last`, the others go only into the history.
     fn apply(&mut self, mut record: Record, last: Option<&Epochs>) {
         let stamp = record.stamp;
         self.succession.apply(self.stamp, &record);
+        self.forget_lost_edits(Subject::Rules, record.config.as_ref().map(|it| it.version));
+        self.forget_lost_edits(Subject::Fleet, record.fleet.as_ref().map(|it| it.version));
+        self.forget_lost_edits(Subject::Tables, record.manifest.as_ref().map(|it| it.version));
         self.shards.apply(&mut record, &mut self.stored.tables);
         if let Some(config) = &record.config {
             self.statuses.end(config.version, std::mem::take(&mut record.ended_rules));

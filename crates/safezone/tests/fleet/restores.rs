@@ -237,3 +237,90 @@ async fn coordinators_with_stores_of_their_own_say_so_and_keep_no_leader() {
     };
     wait_until("nobody leads", PATIENCE, have_parted).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_saved_folder_is_restored_although_its_tables_find_no_room_beside_those_of_the_store() {
+    let rules = |table: &str| {
+        format!(
+            "fields.k.type = 'string'\n[[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['k']\ntable = '{table}'\n\
+             above = {{ column = 'most', default = 50 }}\n"
+        )
+    };
+    let cluster = Cluster::start(Spec::new(BINARY, rules("saved"), 1)).await.unwrap();
+    let (client, folder) = (client(&cluster.urls(Role::Coordinator)), cluster.dir().join("folder"));
+    client.apply_table("saved", "k,most\na,1".into(), false).await.unwrap();
+    run(&cluster, &["store", "save", &folder.display().to_string()]);
+    client.apply(&rules("t0"), false).await.unwrap();
+    client.remove_table("saved").await.unwrap();
+    for nth in 0..100 {
+        client.apply_table(&format!("t{nth}"), "k,most\na,2".into(), false).await.unwrap();
+    }
+    run(&cluster, &["store", "restore", &folder.display().to_string()]);
+    let list: Value = client.get("/v1/tables").await.unwrap();
+    assert_eq!(Vec::from_iter(list["tables"].as_array().unwrap().iter().map(|it| &it["name"])), ["saved"]);
+    until(&cluster, "r", "status", "SAFE").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_that_sleeps_through_the_loss_of_the_store_forgets_the_edits_that_went_with_it() {
+    let mut cluster = Cluster::start(on_etcd(Spec::new(BINARY, BUSY, 1))).await.unwrap();
+    let sleeper = Node::Coordinator(2);
+    client(&cluster.urls(Role::Coordinator)).apply(&BUSY.replace("1000", "999"), false).await.unwrap();
+    let lists_it = |edits: Value| edits.as_array().unwrap().iter().any(|it| it["version"] == 2);
+    let has_it = async || lists_it(cluster.get(sleeper, "/v1/edits").await?).then_some(());
+    wait_until("the edit is listed", PATIENCE, has_it).await.unwrap();
+    cluster[sleeper].pause();
+    let others = [cluster.nodes(Role::Etcd), vec![COORDINATOR, Node::Coordinator(1)]].concat();
+    others.iter().for_each(|node| cluster[*node].kill());
+    cluster.nodes(Role::Etcd).into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    others.into_iter().for_each(|node| cluster.spawn(node).unwrap());
+    let is_led = async || cluster.get(COORDINATOR, "/v1/rules/busy").await;
+    wait_until("the others have begun a new store", PATIENCE, is_led).await.unwrap();
+    let runs_the_seed = async || cluster.get(sleeper, "/v1/config").await.filter(|it| it["version"] == 1);
+    cluster[sleeper].resume();
+    wait_until("the sleeper follows it", PATIENCE, runs_the_seed).await.unwrap();
+    let edits =
+        wait_until("it lists its edits", PATIENCE, async || cluster.get(sleeper, "/v1/edits").await).await;
+    assert!(!lists_it(edits.unwrap()), "it lists the lost edit");
+}
+
+#[tokio::test]
+async fn a_restore_keeps_a_running_site_that_has_joined_since_the_save_and_retires_one_that_had_left() {
+    let mut cluster = Cluster::lay_out(Spec::new(BINARY, BUSY, 3)).unwrap();
+    *flag(&mut cluster, COORDINATOR, "--sites") = "2".into();
+    for node in [COORDINATOR, Node::Site(0), Node::Site(1), Node::Site(2)] {
+        cluster.spawn(node).unwrap();
+    }
+    until(&cluster, "busy", "status", "SAFE").await;
+    run(&cluster, &["sites", "retire", "site-1"]);
+    let folder = cluster.dir().join("folder").display().to_string();
+    run(&cluster, &["store", "save", &folder]);
+    run(&cluster, &["sites", "add", "site-1", "site-2"]);
+    let members = async || cluster.get(COORDINATOR, "/v1/sites").await?["sites"].as_array().cloned();
+    let have_joined = async || members().await.filter(|it| it.iter().all(|site| site["present"] == true));
+    wait_until("both have joined", PATIENCE, have_joined).await.unwrap();
+    run(&cluster, &["store", "restore", &folder]);
+    let members = wait_until("the fleet is listed", PATIENCE, members).await.unwrap();
+    assert_eq!(Vec::from_iter(members.iter().map(|it| &it["name"])), ["site-0", "site-2"]);
+}
+
+/// See journal/bugs/renamed-site-pages-again.md.
+#[tokio::test]
+#[should_panic(expected = "it has paged again")]
+async fn a_site_at_fault_that_is_added_under_a_new_name_pages_nobody() {
+    let mut cluster = Cluster::start(Spec::new(BINARY, format!("window = '1h'\n{BUSY}"), 2)).await.unwrap();
+    let in_phase = async |cluster: &Cluster, phase: &str| {
+        let incident = async || Some(cluster.get(COORDINATOR, "/v1/rules/busy").await?["incident"].take());
+        let id = async || incident().await.filter(|it| it["phase"] == phase)?["id"].as_u64();
+        wait_until(&format!("an incident is {phase}"), PATIENCE, id).await.unwrap()
+    };
+    until(&cluster, "busy", "status", "SAFE").await;
+    send(&cluster, 1, Value::Array(vec![json!({}); 2000])).await;
+    in_phase(&cluster, "open").await;
+    cluster[Node::Site(1)].kill();
+    let first = in_phase(&cluster, "held").await;
+    *flag(&mut cluster, Node::Site(1), "--name") = "renamed".into();
+    cluster.spawn(Node::Site(1)).unwrap();
+    run(&cluster, &["sites", "add", "renamed"]);
+    assert_eq!(in_phase(&cluster, "open").await, first, "it has paged again");
+}

@@ -22,7 +22,7 @@ pub struct Args {
 enum Action {
     /// Save the rules, the tables and the fleet together, in a new folder
     Save(saved::Args),
-    /// Put a saved folder back into a store that has lost edits. Rules, tables and sites that it lacks are removed
+    /// Put a saved folder back into a store that has lost edits. Rules, tables and sites that it lacks are removed, but for running sites that have joined since
     Restore(saved::Args),
     /// Make the store's rules, tables and fleet replace those that the sites run. Put them right first: sites drop the sums and
     /// the fields that these rules do not need. Alerts whose past is unknown start afresh

@@ -1,13 +1,13 @@
 //! `safezone store save` and `safezone store restore`: the whole configuration as a folder of files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use safezone_coordinator::client::{Client, with_doubt};
-use safezone_coordinator::json::{Applied, RunningConfig, Sites, TableList};
+use safezone_coordinator::json::{Applied, RunningConfig, SavedFleet, SavedSite, Site, Sites, TableList};
 use safezone_net::{ClientArgs, ClientError};
 use safezone_rules::RuleSet;
 use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespaces_in};
@@ -53,13 +53,16 @@ impl Args {
 
     /// A store that is behind calls nothing SAFE until all of these edits are made, so they take effect as one.
     pub async fn restore(&self) -> anyhow::Result<()> {
-        let fleet = crate::commands::sites::restoring(&self.folder.join(SITES))?;
+        let mut fleet = crate::commands::sites::restoring(&self.folder.join(SITES))?;
         let source = crate::files::read(&self.folder.join(RULES))?;
         RuleSet::parse_new(&source).context(RULES)?;
         let tables = read_tables(&self.folder.join(TABLES))?;
 
         let client = Client::new(&self.client)?;
         let bridges = bridges(&client, &tables).await.context("nothing was changed")?;
+        if let Some(saved) = &mut fleet.restore {
+            keep_newcomers(saved, client.get("/v1/sites").await.context("nothing was changed")?)?;
+        }
         client.change_fleet(&fleet).await.map_err(with_doubt)?;
         let warnings = replace_rules_and_tables(&client, &source, &tables, &bridges)
             .await
@@ -73,13 +76,26 @@ impl Args {
     }
 }
 
-/// For each saved table that the running rules cannot read, a file that both they and the saved rules can.
+/// Adds to the `saved` members those that are running and have joined since, as a site can with no operator. Retiring one would
+/// make its rules SAFE without it.
+fn keep_newcomers(saved: &mut SavedFleet, running: Sites) -> std::io::Result<()> {
+    let known = BTreeSet::from_iter(saved.sites.iter().chain(&saved.retired).map(|it| it.name.clone()));
+    for Site { name, labels, present, .. } in running.sites.into_iter().filter(|it| !known.contains(&it.name))
+    {
+        let fate = if present { "it is running, so it stays" } else { "it is not running, so it is retired" };
+        writeln!(std::io::stderr(), "warning: the folder does not know the site {name}; {fate}")?;
+        saved.sites.extend(present.then_some(SavedSite { name, labels, accepted_loss_through_tick: None }));
+    }
+    Ok(())
+}
+
+/// For each saved table whose stored version the running rules need, a file that both they and the saved rules can.
 async fn bridges(
     client: &Client,
     tables: &BTreeMap<String, String>,
 ) -> anyhow::Result<BTreeMap<String, Vec<u8>>> {
-    let mut bridges = BTreeMap::new();
-    for (name, file) in tables {
+    let (mut bridges, TableList { tables: stored, .. }) = (BTreeMap::new(), client.get("/v1/tables").await?);
+    for (name, file) in tables.iter().filter(|(name, _)| stored.iter().any(|it| it.name == **name)) {
         let refusal = match client.apply_table(name, file.clone().into(), true).await {
             Ok(_) => continue,
             Err(refusal @ ClientError::Refused { status, .. }) if status == 400 => refusal,
@@ -113,8 +129,16 @@ async fn replace_rules_and_tables(
         let applied = client.apply_table(name, file.into(), false).await;
         applied.map_err(with_doubt).with_context(|| format!("cannot apply the table {name}"))
     };
+    // A new table may find no room beside the old ones, or not suit a running rule. Its own rules are UNCERTAIN until it follows them.
+    let mut put_off = Vec::new();
     for (name, file) in tables {
-        apply(name, bridges.get(name).cloned().unwrap_or_else(|| file.clone().into())).await?;
+        let file = bridges.get(name).cloned().unwrap_or_else(|| file.clone().into());
+        match client.apply_table(name, file.into(), false).await {
+            Err(ClientError::Refused { status, .. }) if status == 400 => put_off.push(name),
+            applied => {
+                _ = applied.map_err(with_doubt).with_context(|| format!("cannot apply the table {name}"))?
+            }
+        }
     }
     let mut warnings = client.apply(source, false).await.map_err(with_doubt)?.warnings;
     for name in bridges.keys() {
@@ -132,6 +156,10 @@ async fn replace_rules_and_tables(
     let TableList { tables: stored, .. } = client.get("/v1/tables").await?;
     for table in stored.iter().filter(|table| !tables.contains_key(&table.name)) {
         client.remove_table(&table.name).await.map_err(with_doubt)?;
+        warnings = client.apply(source, true).await?.warnings;
+    }
+    for name in put_off {
+        apply(name, tables[name].clone().into()).await?;
         warnings = client.apply(source, true).await?.warnings;
     }
     Ok(warnings)
