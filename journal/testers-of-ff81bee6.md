@@ -152,14 +152,14 @@ None is traced, and none has a test. Many were seen once, at ff81bee6 or 93567da
 | Upgrades | Two runs had 12 false pages, 2 false resolutions and 2 second incidents, all during faults of sites. The worst was a keyed sum of signed records that paged at 501 and was truly 27. Eleven later upgrades had none, but had no such sums. Some keyed sums once read low afterwards. A new `scrape` at a site of ff81bee6, which is against the order of upgrades, holds pages open |
 | Clocks | Once a site's wrong guess is put right, a repeated `Idempotency-Key` gets another `tick` than at first. That is the one in which its batch now counts |
 | Load | At 10% loss, 8 of 1,003 changes were up to 1.6 s late. At 399 sites on shared cores, 4 were up to 1.4 s late. On shared cores there were eight 503s with no fault of a coordinator, and a page after 3.4 s |
-| The store | An old page at a webhook was still open 6 s after its incident had paged under a new id. A coordinator that was paused through a restore listed the lost edits. After 7 damages of a store, the leader did not answer a request |
-| The fleet | Adding two sites from another fleet repeated a page, and so did renaming a site at fault |
+| The store | An old page at a webhook was still open 6 s after its incident had paged under a new id. After 7 damages of a store, the leader did not answer a request. Of 286 later ones, one made every commit fail, and none gave a wrong status. After a lost store, a ticket once stayed open at a webhook |
+| The fleet | Adding two sites from another fleet repeated a page |
 | Receivers | On overloaded cores, a second Alertmanager once did not list `SafezoneStandby` throughout a trial |
 | What is shown | Two counts from `/exact`, marked `fresh: false`, were a batch short, which 654 later lookups did not repeat. `explain` lists rows with 0 records, and the dashboard offers a split by `__line__` |
 
 | Where | Only read in the code |
 |---|---|
-| Receivers | Two webhooks of one origin share one `SafezonePagesUndelivered`. A page that Alertmanager's proxy refuses counts as heard. `SafezoneStandby` under a fleet's former name is not lifted. A lost disk under an older ticket only rewords that |
-| The store | A coordinator could shun a peer's new process by a stale view, which two runs did not show. `store restore` adds tables before it removes any, so it may meet their bounds |
+| Receivers | Two webhooks of one origin share one `SafezonePagesUndelivered`. `SafezoneStandby` under a fleet's former name is not lifted. A lost disk under an older ticket only rewords that |
+| The store | A coordinator could shun a peer's new process by a stale view, which two runs did not show |
 | What is shown | Under a leader of ff81bee6, a new standby has no `partial_ticks` |
 | `tail` | An empty log under `copytruncate`, with an `olddir` that `tail` is not given, loses the lines of a stop, and reports that |

@@ -1,6 +1,6 @@
 # A page names a site that is back, and a resolution speaks of a wait
 
-**Fixed.** Found by the outside review of ff81bee6.
+**Partly fixed.** Found by the outside review of ff81bee6.
 
 **How it showed.** A page's `missing_sites` named a site that had returned. A forgotten key's resolution said "not yet for long enough", in a rule with no `for`.
 
@@ -13,4 +13,4 @@
 **Cost.** None.
 
 Each was seen once, and the causes are from reading. A group that has no change when one of several missing sites returns still names that site until its next change.
-There was no time to try a fix for that. `a_groups_page_stops_naming_one_of_two_missing_sites_once_that_is_back` is expected to fail.
+Two fixes were weighed, and neither was built. Restating every open group whenever a site returns would be a storm of commits at each return. And dropping the name in the pager alone would be untrue, since the page's value is still that of a cut without the site. `a_groups_page_stops_naming_one_of_two_missing_sites_once_that_is_back` is expected to fail.
