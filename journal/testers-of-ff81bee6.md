@@ -121,7 +121,7 @@ Three more testers followed the leads at f9bd6531. These reproduced. Each bug's 
 |---|---|
 | Absent sites | A keyed sum of signed records resolves without a dead site's part. A low total pages late beside a site that keeps crashing on maintenance |
 | Operations | [An appended revocation list](bugs/appended-revocation-list-is-ignored.md), [a renamed column in a restore](bugs/restore-stops-at-a-renamed-column.md), and [a lost store with no rules](bugs/lost-store-with-no-rules-opens-no-ticket.md) |
-| Edits and pages | New `decimals` on a `by` field page again. [A page says "0 records"](bugs/page-counts-the-past-window.md) |
+| Edits and pages | [New `decimals` on a `by` field page again](bugs/new-decimals-of-a-key-page-again.md). [A page says "0 records"](bugs/page-counts-the-past-window.md) |
 | Sources | [A restart with `--retire-on-stop`](bugs/restart-with-retire-on-stop-pages.md), [a wiped site](bugs/wiped-site-forgets-a-dead-source.md), [a site that wakes from a pause](bugs/paused-site-pages-as-it-returns.md), [two `tail`s of one name](bugs/cloned-servers-are-one-source.md), and [two `scrape`s of one address](bugs/scrape-replaces-another-hosts.md) |
 | Input | [A killed container's piece](bugs/killed-containers-piece-spoils-a-line.md), [a field that vanishes with its test](bugs/field-vanishes-with-its-test.md), [a metric that appears as another recovers](bugs/scrape-drops-a-count-as-another-collector-recovers.md), and [records of weight 0](bugs/weight-zero-hides-blind-sites.md) |
 

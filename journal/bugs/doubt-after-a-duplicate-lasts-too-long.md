@@ -1,6 +1,6 @@
 # After a clone was believed, its site can be doubted for longer than is promised
 
-**Limit.** A calm clone that stopped as the leader was lost looks just like one that took input until the next leader's first probe. Only the later date cannot say SAFE over lost input.
+**Open.** A calm clone that stopped as the leader was lost looks just like one that took input until the next leader's first probe. Only the later date cannot say SAFE over lost input.
 [The guarantees](../../docs/guarantees.md#when-an-answer-may-be-late) now count the window from the end of that failover, for which the simulator allows 1.5 s. The plan passes under 300 timings.
 `input_is_lost_only_until_a_clone_stops_although_no_leader_runs_then` is expected to fail.
 

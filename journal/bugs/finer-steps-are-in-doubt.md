@@ -1,6 +1,6 @@
 # A window that is shortened to finer steps is UNCERTAIN for its new length
 
-**Limit.** It concerns keyed rules alone. Take a window that is edited from `1d` to `1h`, and a key whose only failures came in the old step of a minute in which the new window begins. In one world they came in its first second, and in the other in its last.
+**Open.** It concerns keyed rules alone. Take a window that is edited from `1d` to `1h`, and a key whose only failures came in the old step of a minute in which the new window begins. In one world they came in its first second, and in the other in its last.
 The site has added that minute up and its log no longer reaches it, so every node is in the same state. SAFE is right in the first world, and FIRING in the second.
 
 So the rule is UNCERTAIN with `short_log`, and pages on the rest of its window, as [the reference](../../docs/reference/editing.md#what-an-edit-keeps) says. `a_keyed_window_that_starts_inside_a_longer_pane_says_that_it_is_short` shows that the doubt comes and ends.

@@ -1,6 +1,6 @@
 # After a flood, old customers that begin to fail never fire
 
-**Fixed.**
+**Partly fixed.**
 
 Found by the outside review of `010f926`.
 

@@ -10,7 +10,7 @@ Found by the outside review of ff81bee6, as `flood_takes_the_room_of_listed_keys
 
 **The fix.** The window keeps them by rule, and gives them to each new table and each fill. They are saved in the file `reserves`, which a start reads before the log. Tables that are joined keep the keys of all their rules.
 
-**The test.** `a_named_key_keeps_its_room_when_a_flood_is_read_from_the_log`.
+**The test.** `a_named_key_keeps_its_room_when_a_flood_is_read_from_the_log`. The review had also seen two rules share one reserve, once. That does not happen in `each_of_two_rules_with_the_same_sums_keeps_room_for_its_own_keys`.
 
 **The cost.** The file is written in the background, at most every 5 s. A key that was named later than that before a kill may be in doubt.
 

@@ -1,6 +1,6 @@
 # Single keys are late after a failover under packet loss
 
-**Fixed** in the simulator, by [the ledger](../ledger.md) and [the mirror](../mirror.md). At `4510a915`, `bench-failovers --seed 102 --runs 6 --sites 200 --missing 0 --keys 10000 --busy 1000 --crossing 10`
+**Partly fixed**: it is mended in the simulator, by [the ledger](../ledger.md) and [the mirror](../mirror.md). At `4510a915`, `bench-failovers --seed 102 --runs 6 --sites 200 --missing 0 --keys 10000 --busy 1000 --crossing 10`
 had no late change in 66, and the slowest took 2.7 s. The run on real processes needs a quiet machine, and has not been repeated.
 
 Found by the outside review of `010f926`.

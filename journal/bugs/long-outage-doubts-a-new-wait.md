@@ -1,6 +1,6 @@
 # After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending
 
-**Limit.** Take two worlds with `for = "1m"` and no leader for 70 s, in which a site restarts and so has no past ticks. In one the value crossed 40 s ago, and in the other 70 s ago. The next leader gets the same sums and the same store. The first alert is pending, and the second is due, so SAFE would hide it. Both are therefore UNCERTAIN with `unknown_past`, by [the one rule for an unknown past](../../docs/internals/incidents.md#the-unknown-past). The test is `a_value_that_crossed_during_a_long_outage_is_uncertain_until_it_fires`.
+**Open.** Take two worlds with `for = "1m"` and no leader for 70 s, in which a site restarts and so has no past ticks. In one the value crossed 40 s ago, and in the other 70 s ago. The next leader gets the same sums and the same store. The first alert is pending, and the second is due, so SAFE would hide it. Both are therefore UNCERTAIN with `unknown_past`, by [the one rule for an unknown past](../../docs/internals/incidents.md#the-unknown-past). The test is `a_value_that_crossed_during_a_long_outage_is_uncertain_until_it_fires`.
 
 The rest of this page is from before that.
 

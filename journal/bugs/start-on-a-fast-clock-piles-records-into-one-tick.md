@@ -1,6 +1,6 @@
 # A start on a fast clock piled a site's records into one tick
 
-**Fixed.** Shown by `start_on_a_fast_clock_piles_records_into_one_tick`. Found by a tester of the core.
+**Partly fixed.** Shown by `start_on_a_fast_clock_piles_records_into_one_tick`. Found by a tester of the core.
 
 **How it showed.** A site started alone and 60 s ahead, and took a batch. After its clock was corrected, a minute of steady traffic all got one tick, and a count over 10 s paged.
 

@@ -1,6 +1,6 @@
 # After a flood and two quick edits, a rule is UNCERTAIN for too long
 
-**Limit.** It is [the key that finds room and waits out its `for`](key-that-found-room-waits-out-its-for.md), where the reasons are given why no other answer would be right.
+**Open.** It is [the key that finds room and waits out its `for`](key-that-found-room-waits-out-its-for.md), where the reasons are given why no other answer would be right.
 `a_key_that_fails_only_as_a_second_edit_makes_room_is_safe_while_it_waits` is expected to fail.
 
 Found by a sweep of the simulator.

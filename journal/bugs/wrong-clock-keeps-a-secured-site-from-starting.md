@@ -1,6 +1,6 @@
 # A wrong clock keeps a secured site from starting
 
-**Fixed.** Shown by `wrong_clock_keeps_a_secured_site_from_starting`. Found by the outside review of ff81bee6.
+**Partly fixed.** Shown by `wrong_clock_keeps_a_secured_site_from_starting`. Found by the outside review of ff81bee6.
 
 **How it showed.** A site restarted with its wall clock two hours before the start of its certificate. It exited, and said that its files were not of one authority.
 

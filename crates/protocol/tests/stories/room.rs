@@ -270,6 +270,24 @@ fn a_small_failure_pages_in_time_although_a_full_site_has_dropped_one_of_its_rec
     assert_eq!(crate::incidents::pages(&stage).len(), 1, "the page is late");
 }
 
+/// See journal/bugs/table-keeps-no-room-under-two-fields.md.
+#[test]
+#[should_panic(expected = "no site is told to keep room")]
+fn sites_keep_room_for_a_listed_customer_under_a_rule_with_two_fields_in_by() {
+    let [one, two] = ["'customer'", "'customer', 'status'"].map(|by| {
+        let rule = "value = 'mean(status >= 500)'\ntable = 't'\nabove = { column = 'most' }";
+        let config = KEYED_CONFIG.replace(r#"["customer"]"#, &format!("[{by}]"));
+        let mut stage = Stage::with_config(1, &format!("{config}{rule}"));
+        stage.customers.iter_mut().for_each(|customers| customers.clear());
+        stage.run(5_000);
+        crate::rows::apply_rows(&mut stage, "acme,0.05");
+        stage.run(10_000);
+        stage.reserved.iter().any(|key| key.values().next() == Some("acme"))
+    });
+    assert!(one);
+    assert!(two, "no site is told to keep room");
+}
+
 /// A key fails only as it finds room, so it has all of its `for` ahead of it, and SAFE is the true answer.
 fn assert_safe_once_it_has_room(make_room: impl Fn(&mut Stage, &str)) {
     let rule = format!("{ERRORS}for = '2m'\nwindow = '10s'\nmax_groups = 10");
