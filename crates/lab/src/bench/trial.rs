@@ -170,10 +170,22 @@ impl Trial {
     }
 
     /// Waits until a client sees a status that is `wanted`, now or from now on.
+    ///
+    /// One that had been replaced before this call does not count. A slow answer or a stream that is behind may still
+    /// bring it, and it is for the checker to say whether that was allowed.
     pub async fn sight(&self, what: &str, wanted: impl Fn(&RuleStatus) -> bool) -> anyhow::Result<Sighting> {
-        let mut unread = lock(&self.shared.seen).len();
-        let probe =
-            async || self.sightings(&mut unread).into_iter().find(|sighting| wanted(&sighting.status));
+        let earlier = lock(&self.shared.seen).len();
+        let is_replaced = |status: &RuleStatus| {
+            let replaces = |it: &RuleStatus| {
+                it.epoch > status.epoch && it.rule == status.rule && it.group == status.group
+            };
+            let seen = lock(&self.shared.seen);
+            seen[..earlier].iter().any(|seen| matches!(seen, Seen::Status(it) if replaces(&it.status)))
+        };
+        let mut unread = earlier;
+        let probe = async || {
+            self.sightings(&mut unread).into_iter().find(|it| wanted(&it.status) && !is_replaced(&it.status))
+        };
         wait_until(what, SIGHT_PATIENCE, probe).await
     }
 
