@@ -247,7 +247,9 @@ async fn a_renewal_brings_a_new_certificate_and_new_tokens_without_a_restart() -
     fs::rename(fleet.pki.join("read.token"), fleet.pki.join("withdrawn"))?;
     fs::write(fleet.pki.join("read.token"), "a-new-token-of-more-than-32-characters")?;
     fleet.certs(&["renew", "--all", "--days", "400"]);
-    let after = wait_until("the new token works", PATIENCE, async || expiry("read.token")).await?;
+    // They are two files, and the node may read its directory between them.
+    let is_renewed = async || expiry("read.token").filter(|after| *after != before);
+    let after = wait_until("the new token works, and the certificate is new", PATIENCE, is_renewed).await?;
     assert_eq!((after - before) / 86_400, 400 - 365);
     assert_eq!(expiry("withdrawn"), None);
     Ok(())
