@@ -1083,6 +1083,72 @@ async fn every_group_reaches_alertmanager_over_a_line_that_is_too_narrow_for_a_f
     every_group_reaches_alertmanager(|count| count < 300, |count| count < 300).await;
 }
 
+/// One of two replicas in a cluster. `undelivered` gives what its `/metrics` show, which take `delay`.
+async fn clustered(
+    name: &'static str,
+    delay: Duration,
+    undelivered: impl Fn() -> Option<u32> + Clone + Send + Sync + 'static,
+) -> Receiver {
+    let cluster = json!({"name": name, "status": "ready", "peers": [{"name": "a"}, {"name": "b"}]});
+    let status = json!({"uptime": LONG_AGO, "cluster": cluster, "config": {"original": "SafezoneStandby"}});
+    let answer = async move |uri: axum::http::Uri| match uri.path() {
+        "/api/v2/status" => Ok(status.to_string()),
+        "/metrics" => {
+            let begun = undelivered().ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+            tokio::time::sleep(delay).await;
+            Ok(format!(
+                "alertmanager_notifications_total {begun}\nalertmanager_notification_requests_total 0\n\
+                 alertmanager_notification_requests_failed_total 0\n"
+            ))
+        }
+        _ => Ok::<_, StatusCode>("[]".into()),
+    };
+    Receiver::also_serving(get(answer)).await
+}
+
+/// The first replica never notifies of a short incident, and shows this in its `/metrics` from a moment after it began.
+async fn the_second_replica_gets_a_short_incident(undelivered: Option<u32>, delay_of_second: Duration) {
+    let (store, began) = (Arc::new(Store::default()), Arc::new(std::sync::OnceLock::<Instant>::new()));
+    let since = began.clone();
+    let is_troubled = move || since.get().is_some_and(|it| it.elapsed() > Duration::from_millis(1500));
+    let first =
+        clustered("a", Duration::ZERO, move || if is_troubled() { undelivered } else { Some(0) }).await;
+    let mut second = clustered("b", delay_of_second, || Some(0)).await;
+    store.elect(&NotifyArgs { alertmanager: vec![first.url, second.url.clone()], ..NotifyArgs::default() });
+    let mut until_it_is_told = async |name: &str, fires: bool| loop {
+        let alerts = second.bodies.recv().await.unwrap();
+        let said = |name: &str| {
+            let alert = alerts.as_array().unwrap().iter().find(|it| it["labels"]["alertname"] == name)?;
+            let end = humantime::parse_rfc3339(alert["endsAt"].as_str().unwrap()).unwrap();
+            Some(end > std::time::SystemTime::now() + Duration::from_secs(1))
+        };
+        assert_ne!(said("slow"), Some(false), "the incident has resolved before anybody could be notified");
+        if said(name) == Some(fires) {
+            break;
+        }
+    };
+    let story = async {
+        until_it_is_told("SafezoneStandby", true).await;
+        began.set(Instant::now()).unwrap();
+        (0..2).for_each(|_| store.flip());
+        until_it_is_told("SafezoneStandby", false).await;
+        for _ in 0..3 {
+            until_it_is_told("slow", true).await;
+        }
+    };
+    timeout(Duration::from_secs(60), story).await.expect("the second replica takes over");
+}
+
+#[tokio::test]
+async fn a_replica_that_is_slow_to_take_over_vouches_for_no_page_that_it_was_silent_on() {
+    the_second_replica_gets_a_short_incident(Some(1), Duration::from_millis(400)).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_stops_showing_its_metrics_vouches_for_no_page_until_a_peer_has_taken_over() {
+    the_second_replica_gets_a_short_incident(None, Duration::ZERO).await;
+}
+
 /// Key 0 has resolved in this `term`, and key 1 fires. Gives the requests with key 0 after Alertmanager has restarted.
 /// None may come in the first seconds, while Alertmanager may lack what fires in other rules and fleets.
 async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {

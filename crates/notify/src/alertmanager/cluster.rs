@@ -79,6 +79,8 @@ pub(super) enum Role {
 pub(super) struct Deliveries {
     /// How many were undelivered when it last had none under way, and when that was.
     settled: Option<(f64, u64)>,
+    /// When it was first seen to be stuck since then.
+    stuck_ms: Option<u64>,
     relieved_until_ms: u64,
     /// The last few times at which it was asked, each with how many it had delivered.
     counts: VecDeque<(u64, f64)>,
@@ -99,12 +101,18 @@ impl Deliveries {
         let is_under_way = undelivered > *count;
         if is_under_way && now_ms >= *since_ms + STUCK_MS {
             self.relieved_until_ms = now_ms + RELIEVED_MS;
+            self.stuck_ms.get_or_insert(now_ms);
         }
         // The peer has as long again to take over.
-        if !is_under_way || now_ms >= *since_ms + 2 * STUCK_MS {
-            (*count, *since_ms) = (undelivered, now_ms);
+        if !is_under_way || self.stuck_ms.is_some_and(|stuck_ms| now_ms >= stuck_ms + STUCK_MS) {
+            (*count, *since_ms, self.stuck_ms) = (undelivered, now_ms, None);
         }
         *since_ms
+    }
+
+    /// The same if it has not shown its counts this time. That proves nothing, until a peer has had time to take over.
+    fn last_proved_ms(&self, now_ms: u64) -> Option<u64> {
+        self.settled.map(|(_, since_ms)| since_ms).filter(|since_ms| now_ms < since_ms + PEER_TIMEOUT_MS)
     }
 }
 
@@ -122,7 +130,10 @@ impl Roster {
 }
 
 impl<S: Source> Informer<'_, S> {
-    /// Decides whether this replica is to notify, and tells it and the feed.
+    /// Decides whether this replica is to notify, and tells it so.
+    ///
+    /// The feed learns at once that it is silent. That it is no longer must come in one step with
+    /// [`note_restart`](crate::paging::Feed::note_restart), or it would vouch for pages that it has never notified of.
     pub(super) async fn take_role(
         &self,
         status: &Status,
@@ -136,7 +147,7 @@ impl<S: Source> Informer<'_, S> {
             role => role,
         };
         self.with_replica(|replica| {
-            replica.duty.is_silent = role != Role::Notifies;
+            replica.duty.is_silent |= role != Role::Notifies;
             if role == Role::Notifies {
                 replica.duty.note_busy_until(now_ms + status.wait_ms());
             }
@@ -174,13 +185,27 @@ impl<S: Source> Informer<'_, S> {
             self.session.quietly(|paging| paging.feed().repeat_resolutions_since(copied_ms));
         }
         let proved_ms = counts.map(|it| deliveries.note(now_ms, it.undelivered));
+        let proved_ms = proved_ms.or_else(|| deliveries.last_proved_ms(now_ms));
         self.with_replica(|replica| replica.duty.proved_through_ms = proved_ms);
         if now_ms < deliveries.relieved_until_ms {
             self.roster.note(name, None);
             // A short incident must stay open until the peer has waited for this one.
             self.with_replica(|replica| replica.duty.note_busy_until(now_ms + PEER_TIMEOUT_MS));
-        } else if proved_ms.is_some() && !self.with_replica(|replica| replica.duty.is_failing()) {
+        } else if counts.is_some() && !self.with_replica(|replica| replica.duty.is_failing()) {
             self.roster.note(name, Some(now_ms));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_has_its_time_to_take_over_however_late_a_replica_is_seen_to_be_stuck() {
+        let mut deliveries = Deliveries::default();
+        let counts = [(1000, 0.0), (9000, 1.0), (11_000, 1.0), (12_000, 1.0)];
+        let proved_ms = counts.map(|(now_ms, undelivered)| deliveries.note(now_ms, undelivered));
+        assert_eq!(proved_ms, [1000, 1000, 1000, 12_000]);
     }
 }

@@ -54,6 +54,7 @@ impl<S: Source> Informer<'_, S> {
                 let role = self.take_role(status, &mut vigil, &mut deliveries).await;
                 let repeated = Repeated { started, stands_by: role == Role::StandsBy };
                 let is_silent = role != Role::Notifies;
+                self.with_replica(|replica| replica.duty.is_silent = is_silent);
                 if last_start.is_some_and(|last| last != started) || (was_silent && !is_silent) {
                     self.session.quietly(|paging| paging.feed().note_restart(self.nth, self.now_ms()));
                     mending = Mending::SendingWhatFires(now().unix_ms);
