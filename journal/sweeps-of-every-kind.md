@@ -48,3 +48,20 @@ These are late at `d254b763`, and are not traced: 6300103099, 6300204286, 630022
 
 The last row is under the old checker. The new one was not run on ff81bee6, and no fix was taken out by itself. So nothing shows that fresh seeds would find each of those bugs again.
 The simulator has no shipper that catches up, no source that is down and no parser of tables, so it cannot find their bugs at all.
+
+## A later sweep
+
+8,145 seeds of eleven kinds ran from 8800100000 on, two thirds of them at `eda14fda` and the rest amid the fixes after it. 10 were wrong, 12 only late, and 4 broke an invariant.
+
+| Seeds | What they show |
+|---|---|
+| 8800303006 | [A row that is lowered as its site leaves](bugs/lowered-row-is-not-paged-beside-a-missing-site.md). Fixed |
+| 8800206140, 8800206078 | Mistakes in first forms of [two](bugs/no-event-ends-a-displaced-incident.md) [fixes](bugs/pages-still-open-or-end-on-still-data.md). Mended |
+| 8800303069, 8800306008, 8800306054 | [The invariant's mistake](review-of-tests-changed-after-f9bd6531.md) |
+| 8800207140 | A page resolves 3 s into a site's refusal of late records, before that site has said so. The plan `8800207140-dense` is expected to fail |
+| 8800500015, 8800504018 | [Pages on still data](bugs/pages-still-open-or-end-on-still-data.md) |
+| 8800403048, 8800405081, 8800407069 | A site is missing for about 10 s too long. In the first two it had rebooted on a fast clock, like 6300300033. The plan `8800403048-clocks` is expected to fail |
+| 8800306149 | A key's page waits 6 s too long for a site that was lost with the leader |
+| 8800201003, 8800201120, 8800204123, 8800206113, 8800800006 | A low total's page is withheld for longer than the checker allows. In the first, a site turns 60% of its records away and says so late. In the last, a clone passes for a restart. The plan `8800201003-dense` is expected to be late |
+
+The other late seeds and 8800203123 are under 1.5 s late, and were not traced. Seeds 7710003 and 7710134 had failed on a build between f9bd6531 and `eda14fda`. They pass there under 24 timings each, with and without `--dense`, and their cause was not found.

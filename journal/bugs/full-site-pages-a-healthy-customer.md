@@ -29,3 +29,4 @@ The seeds 1 to 3 of the check now give no false page, of 605.
 - The site has dropped one of its records, and so hides all of them for longer than that wait. That takes an edit of the value, or over 65,536 keys between two of its records. The site could say how many it hides, which needs a change of the wire.
 - The site cannot list the keys that it has turned away. Every failing customer that has no records there would otherwise be late.
 - It is a total that only negative records could take back, or a low total that is over 16 short after two rounds.
+- Over 1,024 of its records wait at a site whose busy keys have raised the bar for room. A tester of the core saw a page of 2 s, with 10,000 (`full-site-pages-a-key-with-many-waiting-records`). No fix was tried.

@@ -12,4 +12,5 @@
 
 **Test.** `a_page_does_not_resolve_without_the_part_of_a_site_that_had_left_before_it`. `a_page_does_not_resolve_without_a_part_that_its_site_never_named` was meant to show what is left, and passes. So that is known only from reading.
 
-**Cost.** A floor lies under the truth, so a page may be held for longer than the true sums would hold it. Each debt takes a row in the store.
+**Cost.** A floor lies under the truth, so a page may be held for longer than the true sums would hold it. A tester of the core saw 78 s more, with the script `debt-holds-a-page`.
+A floor does not say how far under it lies, so any smaller guess brings the early resolution back, which is worse. `a_page_resolves_once_it_is_only_just_back_with_the_part_of_a_site_that_had_left_before_it` is expected to fail. Each debt takes a row in the store.

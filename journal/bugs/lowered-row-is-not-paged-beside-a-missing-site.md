@@ -8,6 +8,8 @@
 
 **Fix.** A site's last floors are kept as a number of harmless records, whose worth follows the limit in force.
 
-**Test.** The plan `lowered-row-is-not-paged-beside-a-missing-site`.
+Seed 8800303006 showed the same for a row that is lowered after the site has fallen silent, and before it is missed: its old floor was converted under the new limit. Such a floor is now left out.
 
-**Cost.** None. The guess still errs toward waiting, since a floor does not say how many of the site's records had failed.
+**Test.** The plans `lowered-row-is-not-paged-beside-a-missing-site` and `row-is-lowered-as-its-site-leaves`.
+
+**Cost.** A key whose row is edited just as its site leaves goes by the data at hand, which may page. Otherwise the guess still errs toward waiting, since a floor does not say how many of the site's records had failed.

@@ -1,6 +1,6 @@
 # A new rule waits two minutes on steady records
 
-**Fixed.** A tester of the core's fixes found it, with the script `new_rule_waits_two_minutes_on_steady_records`. It came with 525ecaec.
+**Partly fixed.** A tester of the core's fixes found it, with the script `new_rule_waits_two_minutes_on_steady_records`. It came with 525ecaec.
 
 **How it showed.** A new rule for a mean above 85, on a new field, did not page although 14 records a second all said 92.
 
@@ -11,3 +11,5 @@
 **Test.** `a_new_rule_on_a_new_field_pages_for_a_steady_mean_that_is_just_across`.
 
 **Cost.** That page still takes about 150 records. A mean with a long tail may page by chance.
+
+**What is left.** The sums of a mean have no variance, so one very large record among the first few looks like a failure. No fix was tried. `a_new_rule_on_a_new_field_does_not_page_for_one_record_of_a_long_tail` is expected to fail.

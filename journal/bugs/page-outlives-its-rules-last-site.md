@@ -2,16 +2,15 @@
 
 **Fixed.** The outside review of ff81bee6 found it, with the script `page_outlives_its_rules_last_site`.
 
-**How it showed.** The only site of a rule failed and was retired, and its page stayed open.
+**How it showed.** The only site of a rule failed and was retired or relabelled, and its page stayed open.
 
 **Cause.** A rule with no sites kept its incidents, so that a mistaken label resolves nothing.
 
-**Fix.** They end if the fleet's last change retired all the sites that the rule had. A relabelled last site still holds them, since that looks just like a mistyped label.
+**Fix.** They end if the fleet's last change retired all the sites that the rule had. A label that takes a rule's last site looks just like a mistyped one, and only the operator can tell them apart.
+So while the rule has an open incident, that edit is refused unless it has `--end-incidents`. The fleet's record keeps that word, and the incidents end at once.
 
-**What failed.** Ending them if the rule selects any retired site let [a mistyped label resolve pages](mistyped-label-resolves-pages-once-a-site-was-retired.md). The present fix once failed the plan `holder-is-relabelled-away`, because the checker knew this promise only of regions.
+**What failed.** Ending them if the rule selects any retired site let [a mistyped label resolve pages](mistyped-label-resolves-pages-once-a-site-was-retired.md). Ending them after two minutes was considered: it is late for a right label, and wrong for a typo that nobody notices.
 
-**Test.** `a_page_ends_when_its_rules_last_site_is_retired`.
+**Tests.** `a_page_ends_when_its_rules_last_site_is_retired`, `a_page_ends_when_its_rules_last_site_is_relabelled` and `a_label_takes_the_last_site_of_an_incident_only_if_that_is_meant_and_then_ends_it`.
 
-**Cost.** A site that is added again while it still fails pages anew.
-
-**What is left.** `a_page_ends_when_its_rules_last_site_is_relabelled` is expected to fail. The two edits are the same, so only the operator could tell them apart, and no command for that was built.
+**Cost.** A site that is added again while it still fails pages anew. A script that moves a rule's last site in an incident gets 400. `sites restore` is never refused, and keeps such pages open, as does an incident that opens while the edit is being stored.

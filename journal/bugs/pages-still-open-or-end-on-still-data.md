@@ -7,6 +7,7 @@
 | `6300403033-still` | A site was excused while it was on its way back, which counted as giving it up | A site that is being heard, or whose absence began on maintenance, is not given up |
 | `6300401067-still` | A maintenance ran out, which made a key of that site known again. Its crossing passed for a failure elsewhere | A total that fires on silence has no failure elsewhere, for a kept page as for a held one |
 | `negative-part-returns-as-a-fall` | A site with a negative sum returned, which looked like a fall of the whole total, and shrank a missing site's last sums | Negative parts stay in the total that a fall is measured from |
+| `9500108-still` | A site was excused while a new leader still expected it. Its absence was dated from the takeover, so it passed for one that was missing already | A site that the last leader had, and that this one has yet to miss, is not given up |
 | `6300402027-still` | **Open.** A calm key pages, since the floors of two missing sites were under their true margins. They had been lent while a third was away | None |
 | `12-still` | **Open.** A calm key pages, since its site was lost with the leader, and the store had no floor of it | None |
 
@@ -15,4 +16,5 @@ That was not built. Both plans are expected to fail.
 
 Each plan stands for several seeds, which were sorted by their faults and not traced: 6300401046, 6300401097 and 6300403016 for the first; 6300402028 and 6300403022 for the second; and 6300403060, 6300403069 and 6300400007 for the open ones. Seeds 6300420049 and 6300420081 were not sorted.
 
-**The rate has hardly fallen.** After those fixes 4 of 150 fresh seeds failed, as they had before them. Seeds 9500051 and 9500142 open a key's page. In 9500145 and in the plan `9500108-still`, which is expected to fail, a kept page ends when its site leaves on maintenance again within seconds of its return. None of the four is traced.
+**The rate.** 4 of 150 fresh seeds failed just after the first three fixes, and 2 of 450 in a later sweep. Seeds 9500051, 9500142 and 8800500015 open a key's page, and are not traced.
+In the plan `8800504018-still`, which is expected to fail, a missing site returns while no coordinator runs, is excused, and leaves again. No leader heard it, so to the next one the operator has given up a missing site, and its page ends.

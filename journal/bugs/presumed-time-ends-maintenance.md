@@ -9,3 +9,5 @@ The first site's reading puts the time right within 50 ms, and the maintenance i
 To keep every maintenance going until a site is heard would be wrong for that one, for as long as all sites are down. To give no status would break the promise of UNCERTAIN.
 
 **Test.** The plan `presumed-time-ends-maintenance` is expected to fail, and does under 1 of its 12 timings.
+
+Seed 182 is the same for 1 s, with most sites down. The first site has put the time right, but while the coordinator's own clock may be the true one, a maintenance that may be over excuses nobody. The plan `182-clocks` is expected to be late.

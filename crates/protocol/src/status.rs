@@ -205,6 +205,8 @@ pub enum Reason {
     UnknownPast,
     /// The table that it takes its limits from does not exist, and it has no default.
     NoTable,
+    /// The rule has been removed. Such a change only ends an incident, and is never in force.
+    RuleRemoved,
     /// The store holds a reason that a newer release wrote, and that this one does not know.
     Unrecognized,
 }
@@ -327,6 +329,10 @@ impl Gist {
 }
 
 impl Status {
+    /// That of a change which only ends an incident of a rule that has been removed.
+    pub const RULE_REMOVED: Self =
+        Self::Uncertain { reason: Reason::RuleRemoved, missing: Vec::new(), partial: None };
+
     /// UNCERTAIN if there is a reason. Otherwise it is SAFE or FIRING, for which there must be a decision.
     pub(crate) fn of(reason: Option<Reason>, missing: &[SiteId], decision: Option<Decision>) -> Option<Self> {
         Some(match (reason, decision) {
@@ -419,6 +425,12 @@ impl Change {
     /// Whether it leaves its alert with no incident, and with a finding that is back.
     pub fn is_calm(&self) -> bool {
         is_calm(&self.status, self.incident)
+    }
+
+    /// Its rule is removed by this version of the rules. If it ends an incident, it is kept, and now says only that.
+    pub(crate) fn outlast_its_rule(&mut self, rules_version: u64) -> bool {
+        (self.status, self.rules_version) = (Status::RULE_REMOVED, rules_version);
+        self.incident.is_some_and(|it| !it.is_live())
     }
 
     /// The scope that has these labels, if this is a rule's own change and the rule has such sites.

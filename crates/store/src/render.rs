@@ -216,6 +216,7 @@ pub fn code(reason: &Reason) -> ReasonCode {
         Reason::KeyTooLong => ReasonCode::KeyTooLong,
         Reason::StoreBehind(_) => ReasonCode::StoreBehind,
         Reason::NoTable => ReasonCode::NoTable,
+        Reason::RuleRemoved => ReasonCode::RuleRemoved,
         Reason::UnknownPast => ReasonCode::UnknownPast,
         Reason::Unrecognized => ReasonCode::Unrecognized,
         Reason::Undefined(Undefined::TooFewRecords) => ReasonCode::TooFewRecords,
@@ -255,6 +256,7 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
         Reason::NoTable => {
             "its `table` does not exist and its limit has no `default`, so no key is watched".into()
         }
+        Reason::RuleRemoved => "the rule has been removed".into(),
         Reason::Maintenance => "all of its sites are away for maintenance".into(),
         Reason::Incomplete(site, Caveat::AbsentField(field)) => {
             format!(

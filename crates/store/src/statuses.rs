@@ -114,6 +114,9 @@ impl Statuses {
         {
             return;
         }
+        if change.status == Status::RULE_REMOVED {
+            return;
+        }
         let statuses = match self.rules.get_mut(&change.rule) {
             Some(statuses) => statuses,
             None => self.rules.entry(change.rule.clone()).or_default(),

@@ -131,6 +131,9 @@ pub struct FleetChange {
     pub retire: Vec<String>,
     /// For each site, the labels to set. Null removes a label.
     pub label: BTreeMap<String, BTreeMap<String, Option<String>>>,
+    /// Confirms labels that leave a rule with no site while it has open incidents. Those end.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub end_incidents: bool,
     /// For each site, the maintenance that begins now. Null ends it.
     #[schema(value_type = BTreeMap<String, Leave>)]
     pub maintenance: BTreeMap<String, Option<Leave>>,

@@ -109,7 +109,7 @@ impl Outside<'_> {
             log.append(&append.append);
             log.feed(&mut next);
             self.tell_of(node, &next);
-            invariants::assert_transaction(self.store.head(), &next, &self.record.maintenance);
+            invariants::assert_transaction(self.store.head(), &next, &self.record);
             self.store.writers.push((self.agenda.now_ms, append.coordinator));
             self.store.chain.push((log, next));
             for coordinator in 0..self.plan.coordinators {

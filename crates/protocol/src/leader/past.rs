@@ -92,6 +92,7 @@ pub(super) fn last_sums(now: Now, running: &[RunningRule]) -> LastSums {
     let mut rules = Vec::from_iter(running);
     rules.sort_by_cached_key(|it| (!may_fire_on_silence(&it.rule), it.rule.is_keyed()));
     for monitored in rules.into_iter().flat_map(|it| &it.monitored) {
+        monitored.keyed().into_iter().for_each(|it| it.monitor.note_local_keys(&mut all));
         monitored.monitor().note_last_sums(now, &mut all);
         monitored.keyed().into_iter().for_each(|it| it.monitor.note_small_sites(now, &mut all));
     }

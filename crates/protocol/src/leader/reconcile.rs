@@ -243,7 +243,10 @@ impl Reconciler<'_> {
         let mut monitored = Monitored { scope, kind };
         let log_of = |site| self.setting.sites.last_log(site).unwrap_or_default();
         monitored.monitor_mut().recall_last_sums(now, &self.last_sums, log_of);
-        monitored.keyed_mut().into_iter().for_each(|it| it.monitor.recall_small_sites(now, &self.last_sums));
+        if let Some(Keyed { monitor, .. }) = monitored.keyed_mut() {
+            monitor.recall_small_sites(now, &self.last_sums);
+            monitor.recall_local_keys(now, &self.last_sums);
+        }
         monitored
     }
 }

@@ -62,9 +62,15 @@ enum Entry {
     Windows(u64, Vec<u64>),
     /// The members that no leader had heard by that tick.
     NeverHeard(Tick, NeverHeard),
+    /// The names of the silent keys that an absent site may be the only one to know.
+    Names(SiteId, Vec<Vec<u8>>),
 }
 
 impl Entry {
+    fn names(&self) -> Option<(SiteId, &[Vec<u8>])> {
+        if let Self::Names(site, names) = self { Some((*site, names)) } else { None }
+    }
+
     fn with_details(self) -> Self {
         let plain = |word| (word, Details::default());
         match self {
@@ -157,6 +163,10 @@ impl LastSums {
         })
     }
 
+    pub(super) fn note_names(&mut self, digest: u64, site: SiteId, names: Vec<Vec<u8>>) {
+        self.entries.entry(digest).or_default().push(Entry::Names(site, names));
+    }
+
     pub fn decode(mut bytes: &[u8]) -> Self {
         let mut all = Self::default();
         while let Ok(((digest, entry), rest)) = postcard::take_from_bytes(bytes) {
@@ -193,22 +203,31 @@ impl<P: Prover + ?Sized> Monitor<P> {
         own.or_else(|| all.entries.values().find_map(before_edit))
     }
 
+    /// The names that it has stored for each absent site.
+    pub(super) fn names_in<'a>(
+        &self,
+        all: &'a LastSums,
+    ) -> impl Iterator<Item = (SiteId, &'a [Vec<u8>])> + use<'a, P> {
+        self.entries_in(all).unwrap_or_default().0.iter().filter_map(Entry::names)
+    }
+
     /// Whether what the store has is outdated, since this was last asked.
     pub fn take_news_of_sums(&mut self) -> bool {
         self.stand_ins.take_news()
     }
 
-    /// Adds what it knows to `all`.
+    /// Adds what it knows to `all`, which must have its names by now.
     pub fn note_last_sums(&self, now: Now, all: &mut LastSums) {
         let (rule, tick) = (&**self.rule(), now.tick());
         all.first.extend(may_fire_on_silence(rule).then(|| self.digest_of_sums()));
         let entries = all.entries.entry(self.digest_of_sums()).or_default();
         // A stand-in does not age during an incident, and may be all that knows of a key which waits to fire.
         let has_alert = LazyCell::new(|| self.keys.alerts().any(|(_, it)| !it.alert.is_calm()));
+        let named = BTreeSet::from_iter(entries.iter().filter_map(Entry::names).map(|(site, _)| site));
         for (site, it) in self.stand_ins.iter() {
             let rows = rows_in(&it.word);
             if rows <= ROWS_MAX.min(ABSENT_ROWS_MAX - all.absent_rows)
-                && (it.counts_at(rule, tick) || *has_alert)
+                && (it.counts_at(rule, tick) || named.contains(&site) || *has_alert)
             {
                 all.absent_rows += rows;
                 entries.push(Entry::Absent(it.since, Box::new(Word::of(site, &it.word, it.since))));
@@ -245,7 +264,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
                     let last = recall(word, details, since);
                     self.stand_ins.add(self.subject.names.rule(), word.site, last, since);
                 }
-                Entry::Small(..) | Entry::Windows(..) | Entry::BareAbsent(..) | Entry::BareAtHand(..) => {}
+                Entry::Small(..)
+                | Entry::Names(..)
+                | Entry::Windows(..)
+                | Entry::BareAbsent(..)
+                | Entry::BareAtHand(..) => {}
                 // After a long stop, or in a backup, these say too little of what a site has now.
                 Entry::AtHand(tick, _) | Entry::NeverHeard(tick, _)
                     if now.tick().0.abs_diff(tick.0) >= ABSENCE_TICKS => {}

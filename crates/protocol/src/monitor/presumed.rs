@@ -17,7 +17,7 @@ use crate::timing::{ABSENCE_TICKS, PROMISE_MS};
 use crate::{Caveat, Gap, GapKind, Gaps, SiteId, TICK_MS, Tick, Uncovered};
 
 /// Until sums cover [`ABSENCE_TICKS`], the rest of their window may hold this many times what they suggest.
-const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
+pub(super) const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
 
 /// The sites at hand show how a total has fallen only if they had this part of it. A few may fall for reasons of their own.
 const TELLING_PART: f64 = 0.5;
@@ -227,6 +227,19 @@ impl<'a> Absences<'a> {
             let Some((old, new)) = stand_in.word.sums.get(key).zip(self.part(back.site, key)) else {
                 continue;
             };
+            if !back.has_restarted && self.rule.condition.statistic.is_per_record() {
+                // One that was only cut off has as many records as before, whatever has become of their value.
+                let [had, has] = [old, new].map(|sums| self.rule.condition.count(sums) as f64);
+                if has < had {
+                    add_scaled(
+                        self.rule,
+                        before.get_or_insert_with(|| sums.to_vec()),
+                        old,
+                        repeat(1.0 - has / had),
+                    );
+                }
+                continue;
+            }
             if !back.has_restarted
                 && new.iter().zip(old).all(|(new, old)| new.unsigned_abs() >= old.unsigned_abs())
             {
@@ -305,6 +318,12 @@ impl<'a> Absences<'a> {
     pub fn stretched(&self, absent: &Absent<'_>, key: KeyId, filling: Filling<'_>) -> Option<Vec<i128>> {
         let fills_refused = filling.up_to == GapKind::Refused;
         (absent.kind() == GapKind::Unseen || fills_refused).then_some(())?;
+        // A site that had vouched for nothing under a key may never have had it. Its few records since must not hide a failure.
+        let lacked_key = |it: &StandIn| it.word.sums.get(key).is_none() && it.word.floors.get(key).is_none();
+        let is_new_key = self.rule.condition.statistic.is_per_record()
+            && matches!(&absent.lack, Lack::Gaps(gaps) if gaps.has(&Caveat::LostInput))
+            && absent.stand_in.is_some_and(lacked_key);
+        (filling.holds || !is_new_key).then_some(())?;
         let part = self.part(absent.site, key)?;
         let refused = |it: &Uncovered| if fills_refused { at_worst(stretch(it.refused), part) } else { 0.0 };
         let times = |it: &Uncovered| stretch(it.unseen) + refused(it);
@@ -491,7 +510,22 @@ impl<'a> Absences<'a> {
             let weight = stand_in.weights_at(self.rule, self.tick).fold(absent.uncovered[0].unseen, f64::min);
             Some(stand_in.word.floors.get(key)?[0].max(0.0) * weight)
         };
-        let floors = self.sites.iter().filter_map(floor).sum::<f64>();
+        self.is_covered_by(self.sites.iter().filter_map(floor).sum(), sums)
+    }
+
+    /// The same for the sites that have just returned with fewer records of it than their floors had stood for.
+    pub fn do_returns_cover(&self, key: KeyId, sums: &[i128]) -> bool {
+        let lacking = |(back, stand_in): &(Return, &StandIn)| {
+            let floor = stand_in.word.floors.get(key).filter(|_| stand_in.is_fresh_at(self.tick))?[0];
+            let has = self.part(back.site, key).map_or(0, |part| self.rule.condition.count(part));
+            Some((floor - has as f64).max(0.0))
+        };
+        self.rule.condition.statistic.is_per_record()
+            && self.is_covered_by(self.restarted.iter().filter_map(lacking).sum(), sums)
+    }
+
+    /// Whether so many harmless records would take these sums back.
+    fn is_covered_by(&self, floors: f64, sums: &[i128]) -> bool {
         let condition = &self.rule.condition;
         let zone = || Some((condition.default_zone()?, condition.key_zones()?.harmless_record()));
         floors > 0.0

@@ -124,13 +124,14 @@ impl LastWord {
         self.with_refused.as_ref().unwrap_or(&self.sums)
     }
 
-    /// A low total drains while its site refuses records. For as long as a restart may take, that says nothing of its traffic.
+    /// A low total, or one that is compared with its past, drains while its site refuses records. For as long as a restart may take, that says nothing of its traffic.
     fn make_up_for_refusals(&mut self, rule: &Rule) {
         let is_brief = |gap: &Gap| {
             let end = if gap.is_growing { self.tick } else { gap.through };
             gap.cause.kind() == GapKind::Refused && end.since(gap.from) < ABSENCE_TICKS
         };
-        let drains = may_fire_on_silence(rule) && !rule.condition.statistic.is_per_record();
+        let drains =
+            (may_fire_on_silence(rule) || has_a_past(rule)) && !rule.condition.statistic.is_per_record();
         let Some(all) = self.with_refused.as_ref().filter(|_| drains && self.gaps.iter().any(is_brief))
         else {
             return;
@@ -451,6 +452,11 @@ pub(crate) fn fires_on_silence(rule: &Rule) -> bool {
 /// Whether that is so of any of a rule's keys, whatever limits they have.
 pub(crate) fn may_fire_on_silence(rule: &Rule) -> bool {
     rule.key_limits.forget_after_ticks > 0 || fires_on_silence(rule)
+}
+
+/// Whether its windows end at different ticks.
+pub(super) fn has_a_past(rule: &Rule) -> bool {
+    rule.windows.iter().any(|it| it.offset_ticks != rule.windows[0].offset_ticks)
 }
 
 /// For so long after a site went missing, it may be all that knows of a silent key.

@@ -1,9 +1,9 @@
 //! Input that no status counts, and that a page must allow for: see [`super::alert::Uncounted`].
 
 use super::alert::{Level, Sides, Uncounted};
-use super::presumed::{Absences, Lack, parts_kept};
+use super::presumed::{Absences, Lack, UNKNOWN_TIMES, parts_kept};
 use super::reading::Reading;
-use super::stand_ins::{StandIn, add_scaled, part_before};
+use super::stand_ins::{StandIn, add_scaled, has_a_past, part_before};
 use crate::store::AlertState;
 use crate::timing::ABSENCE_TICKS;
 use crate::{Caveat, GapKind, Gaps, SiteId};
@@ -31,28 +31,34 @@ impl Reading<'_> {
     }
 
     /// Its sides, but a wait of `for` goes on while only an excused site's absence has brought the value back.
-    pub fn sides_beside(&self, with_excused: Option<&Absences<'_>>) -> Sides {
+    /// That is a guess, so it also gives the sites that it rests on.
+    pub fn sides_beside(&self, with_excused: Option<&Absences<'_>>) -> (Sides, Vec<SiteId>) {
         let sides = self.sides();
         let may_go_on = self.state.opening.is_some() && sides.seen != Some(Level::Across);
-        let sums = with_excused.filter(|_| may_go_on).and_then(|all| self.with_records_left_behind(all));
-        let goes_on = sums.is_some_and(|sums| self.level(&sums) == Some(Level::Across));
-        Sides { opens: if goes_on { Some(true) } else { sides.opens }, ..sides }
+        let guess = with_excused.filter(|_| may_go_on && sides.opens != Some(true));
+        match guess.and_then(|all| self.with_records_left_behind(all)) {
+            Some((sums, sites)) if self.level(&sums) == Some(Level::Across) => {
+                (Sides { opens: Some(true), ..sides }, sites)
+            }
+            _ => (sides, Vec::new()),
+        }
     }
 
-    /// The presumed sums with what the excused sites still have in the window, if that is anything. A status may come of
+    /// The presumed sums with what the excused sites still have in the window, and the sites that have any. A status may come of
     /// these, so they get no record that they have not taken.
-    fn with_records_left_behind(&self, all: &Absences<'_>) -> Option<Vec<i128>> {
+    fn with_records_left_behind(&self, all: &Absences<'_>) -> Option<(Vec<i128>, Vec<SiteId>)> {
         let (rule, holders) = (self.rule(), &self.state.holders);
-        let rest = self.elsewhere(holders)?;
-        let mut sums = rest.clone();
+        let (mut sums, mut sites) = (self.elsewhere(holders)?, Vec::new());
         let excused = all.sites.iter().filter(|it| self.absences.get(it.site).is_none());
         for absent in excused.filter(|it| !holders.contains(&it.site)) {
             let had = absent.stand_in.and_then(|it| it.word.sums.get(self.key));
             let Some((had, departure)) = had.zip(absent.departure) else { continue };
             let left = rule.windows.iter().map(|window| part_before(*window, all.tick, departure.heard));
+            let rest = sums.clone();
             add_scaled(rule, &mut sums, had, left);
+            sites.extend((sums != rest).then_some(absent.site));
         }
-        (sums != rest).then_some(sums)
+        (!sites.is_empty()).then_some((sums, sites))
     }
 
     fn is_explained(&self, filled: Option<&[i128]>, has_excused: bool) -> bool {
@@ -88,9 +94,9 @@ impl Reading<'_> {
     /// records can take a low total across, or a comparison with the past. They leave a share as it is.
     fn with_records_not_taken(&self) -> Option<Vec<i128>> {
         let (rule, is_low) = (self.rule(), self.absences.fires_on_silence);
-        let end = |window: &safezone_rules::Window| window.ticks_at(self.absences.tick.0).end;
-        let has_a_past = rule.windows.iter().any(|it| end(it) != end(&rule.windows[0]));
-        (!rule.condition.statistic.is_per_record() && (is_low || has_a_past)).then_some(())?;
+        (!rule.condition.statistic.is_per_record()
+            && (is_low || has_a_past(rule) || self.compares_windows()))
+        .then_some(())?;
         let refusing = self.absences.sites.iter().filter_map(|it| match &it.lack {
             Lack::Gaps(gaps) => self.not_taken(it.site, gaps, it.stand_in?).map(|sums| (it.site, sums)),
             Lack::Missing(_) => {
@@ -123,6 +129,24 @@ impl Reading<'_> {
             .zip(&filled)
             .all(|(lost, all)| lost.unsigned_abs() <= all.unsigned_abs() / 2)
             .then_some(filled)
+    }
+
+    /// Whether more of the same records in one of its windows, and not in the others, would take it back.
+    fn compares_windows(&self) -> bool {
+        let (rule, windows) = (self.rule(), &self.rule().windows);
+        let is_back_with_more = |window: &safezone_rules::Window| {
+            let is_empty = windows.iter().zip(self.sums).all(|(it, sum)| it != window || *sum == 0);
+            let some = Vec::from_iter(self.sums.iter().map(|sum| if is_empty { 1 } else { *sum }));
+            let mut sums = self.sums.to_vec();
+            add_scaled(
+                rule,
+                &mut sums,
+                &some,
+                windows.iter().map(|it| if it == window { UNKNOWN_TIMES } else { 0.0 }),
+            );
+            self.level(&sums) != Some(Level::Across)
+        };
+        windows.iter().any(|it| *it != windows[0]) && windows.iter().any(is_back_with_more)
     }
 
     /// For each sum, the part of it that the other sites have kept since these last took all their records. What these have

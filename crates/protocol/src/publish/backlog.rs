@@ -70,13 +70,17 @@ impl Backlog {
         owing.filter_map(Queue::oldest_version).min()
     }
 
-    /// Forgets the changes of all other rules. Their states are still stored.
-    pub fn keep_changes_of(&mut self, rules: &BTreeSet<&str>) {
+    /// Forgets the changes of all other rules than those of a version, but for the ends of incidents. Their states are still stored.
+    pub fn keep_changes_of(&mut self, rules: &BTreeSet<&str>, version: u64) {
         for (_, queue) in self.queues.iter_mut().filter(|(rule, _)| !rules.contains(rule.as_str())) {
-            let entries = std::mem::take(queue).entries;
-            self.changes -= entries.iter().filter(|entry| entry.change.is_some()).count();
-            let states = entries.into_iter().filter(|entry| entry.state.is_some());
-            queue.extend(states.map(|entry| Entry { change: None, ..entry }).collect(), 0);
+            let mut entries = Vec::from(std::mem::take(queue).entries);
+            for entry in &mut entries {
+                self.changes -=
+                    usize::from(entry.change.take_if(|it| !it.outlast_its_rule(version)).is_some());
+            }
+            entries.retain(|entry| entry.change.is_some() || entry.state.is_some());
+            let changes = entries.iter().filter(|entry| entry.change.is_some()).count();
+            queue.extend(entries, changes);
         }
     }
 

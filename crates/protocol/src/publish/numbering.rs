@@ -7,8 +7,8 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use safezone_rules::RuleSet;
 
-use crate::Incident;
 use crate::store::{Commit, OfGroup};
+use crate::{Change, Incident, Status};
 
 /// The live incidents that got their ids in this term, as they opened, by their rules and the digests of their groups.
 #[derive(Clone, Debug, Default)]
@@ -47,6 +47,13 @@ impl Numbering {
                 *incident = own.or_else(|| recall(known(), *incident)).unwrap_or(*incident);
             }
         }
+    }
+
+    /// Whether a change only ends an incident of a removed rule whose opening was dropped with that rule's other changes.
+    pub fn ends_what_never_opened(&self, change: &Change) -> bool {
+        let known = || self.0.get(&change.rule)?.get(&change.group.digest());
+        change.status == Status::RULE_REMOVED
+            && change.incident.is_some_and(|it| !it.is_numbered() && recall(known(), it).is_none())
     }
 
     /// Forgets the incidents of the rules that have been removed.

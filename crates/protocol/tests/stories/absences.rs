@@ -304,9 +304,7 @@ fn a_page_ends_when_its_rules_last_site_is_retired() {
     }
 }
 
-/// See journal/bugs/page-outlives-its-rules-last-site.md.
 #[test]
-#[should_panic(expected = "the page is still open")]
 fn a_page_ends_when_its_rules_last_site_is_relabelled() {
     for config in configs("sites = \"region == 'eu'\"") {
         let mut stage = Stage::with_config(1, &config);
@@ -315,8 +313,11 @@ fn a_page_ends_when_its_rules_last_site_is_relabelled() {
         set_failing(&mut stage, 1, true);
         stage.run(10_000);
         assert_eq!(told(&stage), ["firing"], "{config}");
-        stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "us".into()));
-        stage.run(150_000);
+        stage.edit_fleet(|fleet| {
+            fleet.sites[1].labels.insert("region".into(), "us".into());
+            fleet.ends_incidents = true;
+        });
+        stage.run(3_000);
         assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open: {config}");
     }
 }
@@ -453,6 +454,19 @@ fn a_customer_pages_whose_site_alone_does_not_return_from_an_outage_of_all() {
     }
 }
 
+/// See journal/bugs/customer-of-a-dead-site-never-pages.md.
+#[test]
+#[should_panic(expected = "the customer has not paged")]
+fn a_customer_pages_whose_only_site_is_lost_together_with_the_leader() {
+    let mut stage = with_a_customer_of_one_site("");
+    stage.run_to(70.0);
+    stage.stop(0);
+    stage.restart_coordinator(0);
+    stage.run_to(270.0);
+    assert!(stage.is_serving());
+    assert_eq!(told(&stage), ["firing"], "the customer has not paged");
+}
+
 #[test]
 fn a_customer_pages_whose_site_does_not_return_from_maintenance() {
     for (wait, leave_ms) in [("", 20_000), ("for = '12s'", 20_000), ("", 150_000)] {
@@ -464,6 +478,40 @@ fn a_customer_pages_whose_site_does_not_return_from_maintenance() {
             stage.stop(0);
         });
     }
+}
+
+#[test]
+fn a_customer_pages_whose_site_does_not_return_from_a_maintenance_with_a_takeover_or_an_edit_in_it() {
+    let events: [fn(&mut Stage); 2] =
+        [|stage| stage.restore(stage.back_up()), |stage| stage.apply_rules(&totals("below = 6")[1])];
+    for (event, at) in events.into_iter().flat_map(|it| [(it, 90.0), (it, 230.0)]) {
+        let mut stage = with_a_customer_of_one_site("");
+        stage.run_to(70.0);
+        let leave = Maintenance { until_unix_ms: crate::stage::START_MS + 270_000, reason: String::new() };
+        stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+        stage.run(1_000);
+        stage.stop(0);
+        // Otherwise the stage would link the dead site to the new leader.
+        stage.cut_off.insert((0, 0));
+        stage.run_to(at);
+        event(&mut stage);
+        stage.run_to(290.0);
+        assert_eq!(told(&stage), ["firing"], "{at}");
+    }
+}
+
+/// See journal/bugs/maintenance-parts-a-status-from-its-page.md.
+#[test]
+#[should_panic(expected = "the customer has not paged")]
+fn a_customer_pages_once_its_only_site_has_been_away_on_maintenance_for_two_minutes() {
+    let mut stage = with_a_customer_of_one_site("");
+    stage.run_to(70.0);
+    let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+    stage.run(1_000);
+    stage.stop(0);
+    stage.run_to(220.0);
+    assert_eq!(told(&stage), ["firing"], "the customer has not paged");
 }
 
 #[test]

@@ -148,6 +148,27 @@ fn a_slight_failure_has_one_page_although_two_sites_lose_their_disks() {
     assert_eq!(told(&stage), ["firing"]);
 }
 
+/// Each site takes its records in one batch every 10 s, so the true total is never under 2,400.
+/// See journal/bugs/new-disk-ends-a-slight-failure.md.
+#[test]
+#[should_panic(expected = "the page has not lasted")]
+fn a_slight_failure_has_one_page_although_a_site_with_rare_batches_loses_its_disk() {
+    let config =
+        "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nabove = 2380\nwindow = '1m'";
+    let mut stage = Stage::with_config(1, config);
+    stage.keeps_marks = true;
+    stage.windows = [[600; 2], [900; 2], [900; 2]];
+    stage.run_to(70.0);
+    assert_eq!(told(&stage), ["firing"]);
+    stage.logs[0] = LogId(8);
+    stage.restart(0);
+    for batches in 0..=6 {
+        stage.windows[0] = [100 * batches; 2];
+        stage.run(10_000);
+    }
+    assert_eq!(told(&stage), ["firing"], "the page has not lasted");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 

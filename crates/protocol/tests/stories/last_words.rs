@@ -104,3 +104,36 @@ fn a_page_does_not_resolve_without_a_part_that_its_site_never_named() {
     stage.run_to(125.0);
     assert_eq!(told(&stage), ["firing"], "it has resolved");
 }
+
+/// See journal/bugs/keyed-sum-resolves-without-a-dead-sites-part.md.
+#[test]
+#[should_panic(expected = "the page is still open")]
+fn a_page_resolves_once_it_is_only_just_back_with_the_part_of_a_site_that_had_left_before_it() {
+    let [_, config] = totals("above = 100");
+    let mut stage = staged(&config.replace("'10s'", "'10m'"), [0, -1_000, 0]);
+    set_totals(&mut stage, [500, -1_000, 0]);
+    stage.run_to(70.0);
+    stage.cut_off.insert((0, 0));
+    stage.run_to(90.0);
+    set_totals(&mut stage, [500, 200, 0]);
+    stage.run_to(105.0);
+    assert_eq!(told(&stage), ["firing"]);
+    set_totals(&mut stage, [500, -410, 0]);
+    stage.run_to(135.0);
+    assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open");
+}
+
+#[test]
+fn a_new_disk_hides_no_failure_of_a_customer_that_its_site_had_never_had() {
+    let mut stage = Stage::keyed(1, &format!("{}window = '10m'", crate::groups::ERRORS));
+    stage.keeps_marks = true;
+    stage.run_to(40.0);
+    stage.logs[0] = safezone_protocol::LogId(8);
+    stage.restart(0);
+    stage.run_to(60.0);
+    for (site, failures) in [0, 600, 0].into_iter().enumerate() {
+        stage.set(site, "newcomer", [1_000, failures]);
+    }
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing"]);
+}

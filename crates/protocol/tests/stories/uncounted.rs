@@ -247,6 +247,24 @@ fn a_wait_ends_once_an_excused_sites_records_have_left_the_window() {
     }
 }
 
+/// For all that is known of the first failure, it left the window just after its site did.
+#[test]
+fn a_failure_elsewhere_does_not_join_the_wait_of_an_excused_site() {
+    for config in totals("above = 270\nfor = '45s'") {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '30s'"), [1; 3]);
+        excuse(&mut stage);
+        set_totals(&mut stage, [9_000, 1, 1]);
+        stage.run_to(56.0);
+        stage.stop(0);
+        stage.run_to(75.0);
+        set_totals(&mut stage, [0, 9_000, 1]);
+        stage.run_to(110.0);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.run_to(141.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
 /// See journal/bugs/returning-site-pages-a-low-total.md.
 #[test]
 fn a_low_total_pages_nobody_as_a_returning_site_turns_its_backlog_away() {
@@ -453,4 +471,114 @@ fn a_paused_site_pages_nobody_before_its_shippers_have_caught_up() {
         stage.run(5_000);
         assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
     }
+}
+
+#[test]
+fn a_paused_site_takes_no_share_across_before_its_shippers_have_caught_up() {
+    let plain = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 0.1".to_owned();
+    for config in [plain, format!("{}{}", crate::stage::KEYED_CONFIG, crate::groups::ERRORS)] {
+        let set = |stage: &mut Stage, good| {
+            for (site, sums) in [[good, 0], [1_000, 150], [1_000, 150]].into_iter().enumerate() {
+                stage.windows[site] = sums;
+                stage.set(site, "acme", sums);
+            }
+        };
+        let mut stage = Stage::with_config(1, &config);
+        set(&mut stage, 40_000);
+        stage.run_to(40.0);
+        stage.changes.clear();
+        stage.cut_off.insert((0, 0));
+        set(&mut stage, 0);
+        stage.run_to(70.0);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        bring_back(&mut stage, 0);
+        stage.run(700);
+        set(&mut stage, 40_000);
+        stage.run(5_000);
+        assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
+    }
+}
+
+#[test]
+fn a_gap_takes_no_short_window_above_a_long_one_and_a_surge_still_pages() {
+    let config = "[[rule]]\nname = 'r'\nvalue = 'rate()[10s] / rate()'\nwindow = '1m'\nabove = 1.8";
+    let mut stage = Stage::with_config(1, config);
+    let windows = stage.rules().rules()[0].windows.clone();
+    let set = |stage: &mut Stage, short, long| {
+        stage.windows = [[0, 1].map(|nth| if windows[nth].ticks == 100 { short } else { long }); 3];
+    };
+    set(&mut stage, 100, 600);
+    stage.run_to(70.0);
+    stage.changes.clear();
+    let (from, through) = (Stage::tick_ending(35.0), Stage::tick_ending(70.0));
+    stage.gaps.fill(Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]));
+    stage.run(2_000);
+    set(&mut stage, 100, 250);
+    stage.run_to(85.0);
+    assert!(matches!(status(&stage), Status::Firing(_)));
+    assert_eq!(told(&stage), [""; 0]);
+    set(&mut stage, 400, 550);
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+/// See journal/bugs/maintenance-parts-a-status-from-its-page.md.
+#[test]
+#[should_panic(expected = "it waits again")]
+fn a_rule_fires_as_soon_as_its_failing_site_is_back_from_maintenance() {
+    let mut stage = kept_for_an_excused_site(&totals("above = 270\nfor = '9s'")[0]);
+    bring_back(&mut stage, 0);
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing"]);
+    assert!(matches!(status(&stage), Status::Firing(_)), "it waits again");
+}
+
+/// A stage of a rule that compares 20 s with the 20 s before, and the way to set site 0's counts of those.
+fn with_a_past(limit: &str) -> (Stage, impl Fn(&mut Stage, i128, i128)) {
+    let config =
+        format!("[[rule]]\nname = 'r'\nvalue = 'count() / count() offset 20s'\nwindow = '20s'\n{limit}");
+    let mut stage = Stage::with_config(1, &config);
+    let windows = stage.rules().rules()[0].windows.clone();
+    stage.windows = [[1; 2]; 3];
+    (stage, move |stage: &mut Stage, now, past| {
+        stage.windows[0] = [0, 1].map(|nth| if windows[nth].offset_ticks == 0 { now } else { past });
+    })
+}
+
+#[test]
+fn a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow() {
+    let (mut stage, set) = with_a_past("below = 0.8");
+    set(&mut stage, 2_000, 2_000);
+    stage.run_to(60.0);
+    stage.changes.clear();
+    let from = Stage::tick_ending(60.0);
+    for age in 0..150 {
+        let (through, is_growing) = (from + age, age >= 100);
+        stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::InputBlocked, from, through, is_growing }]);
+        set(&mut stage, 2_000 - 10 * i128::from(age), 2_000);
+        stage.run(100);
+    }
+    assert!(matches!(status(&stage), Status::Firing(_)));
+    assert_eq!(told(&stage), [""; 0]);
+}
+
+/// See journal/bugs/gap-pages-a-comparison-of-windows.md.
+#[test]
+#[should_panic(expected = "the gap has paged")]
+fn a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later() {
+    let (mut stage, set) = with_a_past("above = 1.8");
+    stage.windows = [[0; 2]; 3];
+    set(&mut stage, 2_000, 0);
+    stage.run_to(30.0);
+    let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(43.0));
+    stage.gaps[0] =
+        Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through: from, is_growing: true }]);
+    stage.run_to(43.0);
+    stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+    set(&mut stage, 700, 2_000);
+    stage.run_to(63.0);
+    stage.changes.clear();
+    set(&mut stage, 2_000, 700);
+    stage.run(3_000);
+    assert_eq!(told(&stage), [""; 0], "the gap has paged");
 }

@@ -452,3 +452,19 @@ fn a_new_rule_on_a_new_field_pages_for_a_steady_mean_that_is_just_across() {
     stage.run(3_000);
     assert!(stage.has_paged());
 }
+
+/// Records say 20, but for one in 500 that says 10,000. One of those is among the first 30 that have the field.
+/// See journal/bugs/new-rule-waits-two-minutes-on-steady-records.md.
+#[test]
+#[should_panic(expected = "a healthy mean has paged")]
+fn a_new_rule_on_a_new_field_does_not_page_for_one_record_of_a_long_tail() {
+    let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 85";
+    let mut stage = Stage::with_config(1, rule);
+    stage.run_to(20.0);
+    stage.gaps.fill(safezone_protocol::Gaps::up_to(Caveat::LacksField("x".into()), Stage::tick_ending(20.0)));
+    stage.run(3_000);
+    assert!(!stage.has_paged());
+    stage.windows = [[10, 10_180], [10, 200], [10, 200]];
+    stage.run(3_000);
+    assert!(!stage.has_paged(), "a healthy mean has paged");
+}

@@ -53,6 +53,9 @@ struct Labels {
     /// Such as region=eu. An empty value removes the label, and labels that are not named stay
     #[arg(required = true, value_name = "LABEL=VALUE", value_parser = parse_label)]
     labels: Vec<(String, Option<String>)>,
+    /// Go ahead even if that leaves a rule with no site while it has open incidents. Their pages resolve
+    #[arg(long)]
+    end_incidents: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -109,9 +112,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Action::AcceptLoss(Named { names, common }) => {
                 change(&common, FleetChange { accept_loss: names, ..FleetChange::default() }).await
             }
-            Action::Label(Labels { name, labels, common }) => {
+            Action::Label(Labels { name, labels, end_incidents, common }) => {
                 let label = [(name, labels.into_iter().collect())].into();
-                change(&common, FleetChange { label, ..FleetChange::default() }).await
+                change(&common, FleetChange { label, end_incidents, ..FleetChange::default() }).await
             }
             Action::Maintenance(Maintenance { length, reason, sites, .. }) => {
                 let leave = length.map(|length| Leave {

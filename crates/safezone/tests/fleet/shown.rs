@@ -162,9 +162,7 @@ async fn a_change_ends_the_incident_of_a_rule_that_gains_a_by() {
     assert!(is_ended, "no change ends the incident");
 }
 
-/// See journal/bugs/no-event-ends-a-displaced-incident.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "no event ends the incident")]
 async fn an_event_ends_the_incident_of_a_rule_that_is_removed() {
     let cluster = Cluster::start(Spec::new(BINARY, config(0, ""), 1)).await.unwrap();
     send(&cluster, 0, json!([{"x": 99, "v": 1}])).await.unwrap();
@@ -180,6 +178,27 @@ async fn an_event_ends_the_incident_of_a_rule_that_is_removed() {
         text += str::from_utf8(&stream.chunk().await.unwrap().unwrap()).unwrap();
     }
     assert!(text.contains(r#""state":"ended""#), "no event ends the incident");
+    assert!(text.contains(r#""reason_code":"rule_removed""#), "{text}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_label_takes_the_last_site_of_an_incident_only_if_that_is_meant_and_then_ends_it() -> Result<()> {
+    let rules = config(0, "").replace("above = 10", "above = 10, sites = \"region == 'eu'\"");
+    let cluster = Cluster::start(Spec::new(BINARY, rules, 1)).await?;
+    let label = async |region: &str, end_incidents: bool| {
+        let change = json!({"label": {"site-0": {"region": region}}, "end_incidents": end_incidents});
+        client(&cluster.urls(Role::Coordinator)).change_fleet(&serde_json::from_value(change).unwrap()).await
+    };
+    for region in ["eu", "ue", "eu"] {
+        label(region, false).await?;
+    }
+    send(&cluster, 0, json!([{"x": 99, "v": 1}])).await?;
+    until(&cluster, "/v1/incidents?state=open", "/total", 1).await?;
+    let refusal = label("ue", false).await.map(drop).expect_err("the label was taken");
+    assert!(format!("{refusal:#}").contains("--end-incidents"), "{refusal:#}");
+    until(&cluster, "/v1/sites", "/sites/0/labels/region", "eu").await?;
+    label("us", true).await?;
+    until(&cluster, "/v1/incidents?state=ended", "/total", 1).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -74,6 +74,8 @@ pub enum ReasonCode {
     UnknownPast,
     /// The table that the rule takes its limits from does not exist, and the rule has no default.
     NoTable,
+    /// The rule has been removed. Only the event that ends one of its incidents has this.
+    RuleRemoved,
     /// A reason that a newer release has added.
     #[serde(other)]
     Unrecognized,

@@ -268,6 +268,7 @@ impl From<&Reason> for schema::Reason {
             Reason::KeyTooLong => plain("key_too_long"),
             Reason::StoreBehind(site) => of_site("store_behind", site),
             Reason::NoTable => plain("no_table"),
+            Reason::RuleRemoved => plain("rule_removed"),
             Reason::UnknownPast => plain("unknown_past"),
             Reason::Unrecognized => plain("unrecognized"),
         }
@@ -298,6 +299,7 @@ impl From<schema::Reason> for Reason {
             "key_too_long" => Self::KeyTooLong,
             "store_behind" => Self::StoreBehind(site),
             "no_table" => Self::NoTable,
+            "rule_removed" => Self::RuleRemoved,
             "unknown_past" => Self::UnknownPast,
             _ => Self::Unrecognized,
         }
@@ -327,6 +329,7 @@ impl From<&Fleet> for schema::Fleet {
             regrouped_tick: fleet.regrouped.0,
             former: fleet.former.iter().map(|(site, old)| (site.0, member(old))).collect(),
             regrouped_before_tick: fleet.regrouped_before.0,
+            ends_incidents: fleet.ends_incidents,
         }
     }
 }
@@ -353,6 +356,7 @@ impl From<schema::Fleet> for Fleet {
             regrouped: Tick(stored.regrouped_tick),
             former: stored.former.into_iter().map(|(site, old)| (SiteId(site), member(old))).collect(),
             regrouped_before: Tick(stored.regrouped_before_tick),
+            ends_incidents: stored.ends_incidents,
         }
     }
 }

@@ -89,6 +89,9 @@ impl LedgerProver {
         let (dims, no_sums, with_totals) =
             (self.dims(), Sums::from_elem(0, self.dims()), may_fire_on_silence(&self.rule));
         for (site, draft) in &mut drafts {
+            // A floor that was lent under a higher limit would pass for many more records than the site had.
+            let changed = stated(site).and_then(|it| self.limits.changed_since(it.edition));
+            let has_its_limit = |bucket| changed.as_ref().is_some_and(|it| !it.contains(&bucket));
             for (bucket, statement) in self.book.cells_of(*site) {
                 match statement {
                     Statement::Pushes(rows) => {
@@ -116,7 +119,7 @@ impl LedgerProver {
                             |it: &KeyZones| (floor as f64 - it.calm(share, &no_sums).max(0.0)) * it.unit();
                         draft.floors.extend(self.zones_of(key).map(|zones| (key, [debt(zones)])));
                     }
-                    Statement::Lends { key, floor } if floor > 0 => {
+                    Statement::Lends { key, floor } if floor > 0 && has_its_limit(bucket) => {
                         // A floor under a total includes the site's share of the limit, which none of its records made.
                         let share = stated(site).map_or(0.0, |it| it.terms.share.fraction());
                         let own = self.zones_of(key).map(|it| {

@@ -76,6 +76,12 @@ impl Editions {
         (self.own, self.in_force) = (listing.own.clone(), Some(listing));
     }
 
+    /// The buckets in which statements under an edition may be under other limits than those in force. `None` if any may be.
+    pub fn changed_since(&self, edition: u64) -> Option<BTreeSet<Bucket>> {
+        let later = self.recent.iter().filter(|(it, _)| *it > edition).flat_map(|(_, buckets)| buckets);
+        (edition >= self.oldest()).then(|| later.copied().collect())
+    }
+
     /// The oldest edition whose statements still count.
     fn oldest(&self) -> u64 {
         let in_force = self.in_force.as_ref().map_or(0, |it| it.edition);

@@ -4,13 +4,15 @@
 
 use std::collections::BTreeMap;
 
-use super::LedgerProver;
+use safezone_rules::GroupKey;
+
 use super::findings::has_records;
-use crate::SiteId;
+use super::{LedgerMonitor, LedgerProver};
 use crate::message::ledger::{KeyId, Statement};
 use crate::monitor::prover::Slot;
 use crate::monitor::stand_ins::memory_ticks;
-use crate::monitor::{Keys, Scope};
+use crate::monitor::{Keys, LastSums, Scope};
+use crate::{Now, SiteId};
 
 /// A key is local if no more sites than this have it.
 const SITES_MAX: usize = 4;
@@ -93,5 +95,31 @@ impl LedgerProver {
         });
         self.local.sites = sites;
         slots
+    }
+}
+
+impl LedgerMonitor {
+    /// A site that is away on maintenance gives its keys no alerts, so nothing else would name them to the next monitor.
+    pub fn note_local_keys(&self, all: &mut LastSums) {
+        let (prover, mut by_site) = (&self.prover, BTreeMap::<_, Vec<_>>::new());
+        for (id, site) in prover.local.sites.iter().filter(|(_, site)| !prover.panel.has(**site)) {
+            if let Some(slot) = prover.named.slot(*id).filter(|slot| !self.keys.has_alert(*slot)) {
+                by_site.entry(*site).or_default().push(prover.named.key(slot).as_bytes().to_vec());
+            }
+        }
+        by_site.into_iter().for_each(|(site, names)| all.note_names(self.digest_of_sums(), site, names));
+    }
+
+    pub fn recall_local_keys(&mut self, now: Now, all: &LastSums) {
+        for (site, names) in self
+            .names_in(all)
+            .filter(|_| self.prover.rule.key_limits.forget_after_ticks > 0)
+            .collect::<Vec<_>>()
+        {
+            for key in names.iter().filter_map(|name| GroupKey::from_bytes(name)) {
+                let slot = self.prover.named.insert(&key, now.tick());
+                self.prover.local.sites.insert(self.prover.named.id(slot), site);
+            }
+        }
     }
 }

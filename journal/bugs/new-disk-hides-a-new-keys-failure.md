@@ -1,0 +1,13 @@
+# A site's new disk hides a new key's failure elsewhere
+
+**Fixed.** A tester of the core found it, with the script `lost-disk-withholds-another-sites-failure`. ff81bee6 has it too.
+
+**How it showed.** One site restarted on an empty disk. A new customer then failed at twice its limit, and paged after 101 s.
+
+**Cause.** That site's few good records of the key were stretched over its whole gap, while the other sites' records of the same young key counted once.
+
+**Fix.** If the site's last word had neither sums nor a floor of the key, its records are not stretched to keep a page from opening. They still are to hold one.
+
+**Test.** `a_new_disk_hides_no_failure_of_a_customer_that_its_site_had_never_had`.
+
+**Cost.** A share of such a key goes by the data at hand, which may page. A key that the site had vouched for is stretched as before, so its page can still wait.
