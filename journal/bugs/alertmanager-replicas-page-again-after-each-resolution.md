@@ -1,6 +1,6 @@
 # A cluster of Alertmanagers pages again after each resolution
 
-**Fixed.** Shown by `alertmanager_replicas_page_again_after_each_resolution`. Found by the outside review of ff81bee6.
+**Partly fixed.** Shown by `alertmanager_replicas_page_again_after_each_resolution`. Found by the outside review of ff81bee6.
 
 **How it showed.** With two replicas, their defaults and the example routes, on-call was told: firing, resolved, firing again within 15 s, and resolved 15 s later. Nothing had failed.
 

@@ -1,6 +1,6 @@
 # A resolution that was waiting in a backup ended a later incident
 
-**Fixed.**
+**Partly fixed.**
 
 Found by the outside check in `checks/`.
 

@@ -6,9 +6,11 @@
 
 **Cause.** Only the pager knows of such a page, and it ended that at the rule's first SAFE. But the kernel holds an incident open through a SAFE that may lack a failing site's input, and does so only for the incidents that the store has.
 
-**Fix.** The pager follows what each rule's changes lack. A forgotten page outlasts a site's first two minutes of maintenance, the first 4 s after a site's return, and one window after a refusal, up to two minutes.
+**Fix.** The pager follows what each rule's changes lack. A forgotten page outlasts a site's first two minutes of maintenance, the first 4 s after a site's return (and up to a lease more under a `for`, since such a rule is judged less often), and one window after a refusal, up to two minutes.
 
-**Tests.** Those in `paging/tests/lacks.rs`.
+**What failed.** The first fix took a site for back when a cut had its inputs, and its tests passed. But the pager's changes come with their inputs left out, so it saw no return, as the tester showed with `early away`.
+
+**Tests.** Those in `paging/tests/lacks.rs`. `a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain` required the resolution at the very SAFE with which a site returned. It now requires it exactly 4 s later.
 
 **Cost.** Nobody knows which site was at fault, so a forgotten page whose incident is over waits as long, for any site of its rule. Each new leader starts the two minutes again.
 

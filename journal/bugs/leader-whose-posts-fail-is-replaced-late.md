@@ -1,6 +1,6 @@
 # A leader whose `POST` alone fails at a webhook is replaced late
 
-**Limit.** Two worlds give every coordinator the same answers: the webhook fails every `POST`, or only the leader's. The first must cost no failover, since a visitor can choose a key on which a receiver fails, and the second needs one at once. Only leading tells them apart, so each standby gets one turn after 20 s. No page is lost, and `SafezonePagesUndelivered` opens after 10 s. The test is `a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_after_20_s`. See [delivery](../delivery.md).
+**Partly fixed.** Two worlds give every coordinator the same answers: the webhook fails every `POST`, or only the leader's. The first must cost no failover, since a visitor can choose a key on which a receiver fails, and the second needs one at once. Only leading tells them apart, so each standby gets one turn after 20 s. No page is lost, and `SafezonePagesUndelivered` opens after 10 s. The test is `a_leader_whose_posts_alone_fail_at_a_webhook_gives_way_after_20_s`. See [delivery](../delivery.md).
 
 The rest of this page describes the bug as it stood at `1a9b12ab`.
 

@@ -1,6 +1,6 @@
 # After the store is lost, the pages that were open stay open at a webhook
 
-**Fixed.** The leader [resolves at webhooks what Alertmanager still holds](../lost-memory.md). With no Alertmanager, no node knows the old ids, and only the receiver can close such a page.
+**Partly fixed.** The leader [resolves at webhooks what Alertmanager still holds](../lost-memory.md). With no Alertmanager, no node knows the old ids, and only the receiver can close such a page.
 For that, `a_page_whose_store_is_lost_is_resolved_at_a_webhook_with_no_alertmanager` is expected to fail.
 
 ## As it was

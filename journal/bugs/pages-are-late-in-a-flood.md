@@ -1,6 +1,6 @@
 # Other rules' pages were late if the leader was lost in a flood
 
-**Fixed.** It is what [the fix for floods](firing-flood-delays-other-pages.md) left.
+**Partly fixed.** It is what [the fix for floods](firing-flood-delays-other-pages.md) left.
 
 Found by a reviewer who tried to break the fix for [a flood that delays other pages](firing-flood-delays-other-pages.md).
 

@@ -1,6 +1,6 @@
 # A restored store was SAFE over sites that had been replaced
 
-**Fixed.**
+**Partly fixed.**
 
 **Found by** the outside review of ff81bee6, with `restore_is_safe_over_sites_that_were_replaced`.
 

@@ -8,7 +8,9 @@
 
 **Fix.** One with our name, our rule and an id that the store has lost is ours too, once nobody has repeated it for 30 s.
 
-**Test.** `a_forgotten_page_whose_labels_have_since_been_edited_is_resolved_unless_a_namesake_repeats_it`.
+The same tester's scene `confirmed_away` removed the rule, by confirming a backup that lacked it. Its page ended at Alertmanager after 15 minutes, as one that nobody repeats, and never at the webhook. Webhooks are now told then too.
+
+**Tests.** `a_forgotten_page_whose_labels_have_since_been_edited_is_resolved_unless_a_namesake_repeats_it` and `the_forgotten_pages_of_a_rule_that_is_gone_are_resolved_at_the_webhook_too`.
 
 **Cost.** A fleet of the same name with a rule of the same name can have a page resolved, if it is down or has over 15,000 alerts.
 

@@ -1,6 +1,6 @@
 # After etcd was restored, every finished incident paged again
 
-**Fixed.** Its reproduction is `restored_store_replays_pages`.
+**Partly fixed.** Its reproduction is `restored_store_replays_pages`.
 
 Found by the outside review of `010f926`.
 

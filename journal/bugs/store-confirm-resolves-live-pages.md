@@ -8,6 +8,6 @@
 
 **Fix.** The next cut decides. The incident ends if that lacks nothing and is short of the limit, or is back with nothing absent to hold it. Otherwise it goes on as any Unknown one.
 
-**Tests.** `confirming_a_store_resolves_no_page_of_a_rule_that_has_yet_to_be_judged` and `confirming_a_store_resolves_no_page_of_a_site_that_turns_its_records_away`. They were not run without the fix, and the scenes were not run again.
+**Tests.** `confirming_a_store_resolves_no_page_of_a_rule_that_has_yet_to_be_judged` and `confirming_a_store_resolves_no_page_of_a_site_that_turns_its_records_away`. Both fail without the fix. A later tester confirmed backups beside maintenance and beside a missing field, and no incident that they had resolved.
 
 **Cost.** An incident between its limit and `recover_at` needs a second confirmation if a site is absent at that cut, or a takeover or an edit comes first.

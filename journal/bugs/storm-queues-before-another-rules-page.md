@@ -4,6 +4,8 @@
 
 **How it showed.** A receiver with one worker took 30 ms for each of a storm's first 60 pages, and then 3 s. Another rule's page was taken after 20.7 s, where ff81bee6 needed 5.7 s.
 
+With the fix it needs 8.7 s, since one more page leaves beside a request that is far slower than the last.
+
 **Cause.** Any receiver that was fast got six requests at once, although this one only queued them.
 
 **Fix.** If three or more are open and the answers still come about as far apart as single ones did, the receiver gets pages singly for a minute.

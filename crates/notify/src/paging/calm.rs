@@ -30,7 +30,7 @@ impl Calm {
     /// Takes in what a change shows to be lacking.
     pub fn note_lacks(&mut self, rule: &Rule, change: &Change, stored: &Stored) {
         if change.group.is_empty() && change.epoch.term() >= stored.term {
-            self.lacks.entry(rule.name.clone()).or_default().note(self.now_ms, rule, change);
+            self.lacks.entry(rule.name.clone()).or_default().note(self.now_ms, rule, change, stored);
         }
     }
 

@@ -76,11 +76,11 @@ impl PagingState {
             labels.clone(),
             matches!(fate, Fate::MayGoOn | Fate::Superseded),
         );
-        if let Some(rule) = labels.get("rule").and_then(|name| self.rule(name)).filter(|_| fate == Fate::Over)
-        {
-            let (group, fleet) =
-                (labels::values_of(&labels::group_in(&labels, rule)), labels.get(FLEET).map(str::to_owned));
-            let labels = labels.without(FLEET);
+        if fate == Fate::Over {
+            // Nothing says which labels were the group's, if the rule is gone.
+            let rule = labels.get("rule").and_then(|name| self.rule(name));
+            let group = rule.map(|it| labels::values_of(&labels::group_in(&labels, it))).unwrap_or_default();
+            let (fleet, labels) = (labels.get(FLEET).map(str::to_owned), labels.without(FLEET));
             let like = Alert { group, fleet, ..Alert::new(Kind::Crossing, labels, 0, Evidence::default()) };
             self.book.resolve_lost(incident, like, unix_ms.end, "This incident is over");
         }

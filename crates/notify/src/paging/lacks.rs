@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use safezone_protocol::store::Stored;
 use safezone_protocol::timing::{ABSENCE_TICKS, PROMISE_MS};
 use safezone_protocol::{Change, GapKind, Reason, SiteId, Status, TICK_MS};
 use safezone_rules::Rule;
@@ -24,21 +25,30 @@ pub(super) struct Lacks {
 }
 
 impl Lacks {
-    /// Takes in the rule's own next change.
-    pub fn note(&mut self, now_ms: u64, rule: &Rule, change: &Change) {
+    /// Takes in the rule's own next change. The pager is not given the inputs of its cuts, only the sites that those lack.
+    pub fn note(&mut self, now_ms: u64, rule: &Rule, change: &Change, stored: &Stored) {
         let statuses = || change.scopes.iter().map(|it| &it.status).chain([&change.status]);
         let cuts = || statuses().filter_map(Status::decision).map(|it| &it.cut);
-        for site in self.away.extract_if(.., |site| cuts().any(|cut| cut.covers(*site))) {
-            self.excused.remove(&site);
-            self.filled_ms = self.filled_ms.max(now_ms + RETURN_MS);
-        }
-        for &site in cuts().flat_map(|cut| &cut.excluded) {
-            self.away.insert(site);
+        let mut away = BTreeSet::from_iter(cuts().flat_map(|cut| &cut.excluded).copied());
+        for &site in &away {
             self.excused.entry(site).or_insert(now_ms + ABSENCE_TICKS * TICK_MS);
         }
         if let Status::Uncertain { missing, .. } = &change.status {
-            self.away.extend(missing);
+            away.extend(missing);
         }
+        // A change with no cut, or with that of one region alone, does not show that a site is back.
+        let is_of_one_scope = rule.is_grouped() && change.scopes.is_empty();
+        if cuts().next().is_some() && !(is_of_one_scope && matches!(change.status, Status::Firing(_))) {
+            let is_member =
+                |site: &SiteId| stored.fleet.sites.get(site.index()).is_some_and(|it| !it.retired);
+            if std::mem::take(&mut self.away).difference(&away).any(is_member) {
+                // A rule with a long `for` may be judged only once in a lease.
+                let unjudged_ms = rule.for_ms.min(stored.rules.set.lease_ms());
+                self.filled_ms = self.filled_ms.max(now_ms + RETURN_MS + unjudged_ms);
+            }
+            self.excused.retain(|site, _| away.contains(site));
+        }
+        self.away.append(&mut away);
         if std::mem::replace(&mut self.is_refusing, statuses().any(is_refusal)) {
             self.filled_ms = self.filled_ms.max(now_ms + rule.span_ticks().min(ABSENCE_TICKS) * TICK_MS);
         }

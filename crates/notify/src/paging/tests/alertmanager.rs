@@ -357,3 +357,25 @@ fn a_forgotten_page_whose_labels_have_since_been_edited_is_resolved_unless_a_nam
         [(true, true), (false, false), (false, false)]
     );
 }
+
+#[test]
+fn the_forgotten_pages_of_a_rule_that_is_gone_are_resolved_at_the_webhook_too() {
+    let mut world = World::new(Bounds::default());
+    let lost = world.stored().epoch.0 + 100;
+    world.start_cold(Default::default(), true);
+    world.settle();
+    for (minutes, expected) in [(14, &[][..]), (16, &["a", "b"]), (17, &["a", "b"])] {
+        for (key, id) in [("a", lost), ("b", lost + 1)] {
+            let held = serde_json::json!({
+                "labels": {"alertname": "gone", "rule": "gone", "safezone_fleet": "ours", "key": key, "incident": id.to_string()},
+                "startsAt": "1970-01-01T00:00:00Z",
+                "endsAt": "1970-01-31T00:00:00Z",
+            });
+            let (held, stored) = (serde_json::from_value(held).unwrap(), world.stored().clone());
+            Comparison::default().add(held, &mut world.paging, &stored, "ours", minutes * 60_000);
+        }
+        world.settle();
+        let resolved = world.heard.iter().filter(|it| !it.alert.is_firing());
+        assert_eq!(Vec::from_iter(resolved.filter_map(|it| it.alert.labels.get("key"))), expected);
+    }
+}

@@ -2,25 +2,19 @@
 
 use super::*;
 
-/// SAFE over the sites 1 and 2. Site 0 is on maintenance, or else is among them.
+/// SAFE with or without site 0, which may be on maintenance. As from the store, its cut has no inputs.
 fn safe(is_excused: bool) -> Status {
-    let mut found = decision(false);
-    let cut = Arc::make_mut(&mut found.cut);
-    if is_excused {
-        cut.excluded.push(SiteId(0));
-    } else {
-        cut.inputs.insert(0, Inputs { site: SiteId(0), log: LogId(9), span: None });
-    }
-    Status::Safe(found)
+    let cut = Arc::new(Cut { excluded: Vec::from_iter(is_excused.then_some(SiteId(0))), ..Cut::default() });
+    Status::Safe(Decision { cut, ..decision(false) })
 }
 
 /// The second at which an alert that only Alertmanager lists is over, if its rule has these statuses from these seconds on.
 fn ends_at(statuses: &[(u64, Status)]) -> Option<u64> {
-    ends_under("1m", statuses)
+    ends_under("window = '1m'", statuses)
 }
 
-fn ends_under(window: &str, statuses: &[(u64, Status)]) -> Option<u64> {
-    let mut story = Story::new(&format!("window = '{window}'"));
+fn ends_under(options: &str, statuses: &[(u64, Status)]) -> Option<u64> {
+    let mut story = Story::new(options);
     let labels =
         labels::of_rule(Kind::Crossing, &rules("").rules()[0], &Group::default(), &BTreeMap::new(), None);
     (0..400).find(|&second| {
@@ -48,7 +42,8 @@ fn a_forgotten_page_outlasts_two_minutes_of_maintenance() {
 #[test]
 fn a_forgotten_page_waits_for_the_first_records_of_a_site_that_returns() {
     for away in [status("uncertain"), safe(true)] {
-        assert_eq!(ends_at(&[(1, away), (20, safe(false))]), Some(24));
+        let statuses = [(1, away), (20, safe(false))];
+        assert_eq!((ends_at(&statuses), ends_under("for = '1m'", &statuses)), (Some(24), Some(34)));
     }
 }
 
@@ -65,6 +60,6 @@ fn a_forgotten_page_waits_until_refused_records_would_have_left_the_window() {
 #[should_panic(expected = "it ends while most of the window lacks that site")]
 fn a_forgotten_page_waits_for_a_long_window_to_fill_after_a_refusal() {
     let refusal = Status::Uncertain { reason: Reason::NoKeys(SiteId(0)), missing: Vec::new(), partial: None };
-    let end = ends_under("1h", &[(1, refusal), (200, safe(false))]);
+    let end = ends_under("window = '1h'", &[(1, refusal), (200, safe(false))]);
     assert_eq!(end, None, "it ends while most of the window lacks that site");
 }

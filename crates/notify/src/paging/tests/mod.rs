@@ -314,7 +314,10 @@ fn a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain() {
     story = story.successor(3);
     story.expect(3, "uncertain", &[]);
     story.expect(4, "partly-safe", &[]);
-    story.expect(5, "safe", &["-narrow acme"]);
+    // The missing site is back, and may have yet to be sent its failing records.
+    story.expect(5, "safe", &[]);
+    story.expect(8, "", &[]);
+    story.expect(9, "", &["-narrow acme"]);
 }
 
 #[test]
