@@ -183,8 +183,11 @@ impl Chain {
                 .any(|link| link.cursor.is_telling() && link.cursor.may_be_in(&it.source, &it.head))
         };
         let is_found = listing.rotations.iter().any(|it| it.modified >= self.place.looked && !is_known(it));
+        let modified = listing.live.as_ref().and_then(|live| live.metadata().ok()?.modified().ok());
+        let was_emptied = is_same && listing.live_head.is_empty() && modified > Some(self.place.looked);
         !is_found
             && (!is_same && log.source.is_none()
+                || was_emptied
                 || self.made_while_unknown().any(|(path, _)| {
                     listing.rotations.iter().all(|it| it.path.file_name() != path.file_name())
                 }))

@@ -187,3 +187,29 @@ fn another_log_with_the_name_of_the_next_rotation_is_not_sent() {
     bench.write("log.3.txt", "another\n");
     bench.assert_counts(&mut bench.start(), 0..102);
 }
+
+/// Whether it is a loss if a log that was empty at a stop is copied far away and emptied, and then gets these lines.
+fn is_loss_after_a_distant_copytruncate(later_lines: &str) -> bool {
+    let (mut bench, _) = Bench::having_sent("");
+    bench.write("log", numbered(0..100));
+    fs::create_dir_all(bench.path("c/d")).unwrap();
+    bench.copy("log", "c/d/log.1");
+    fs::write(bench.path("log"), later_lines).unwrap();
+    // Files are dated by a coarse clock.
+    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(1);
+    fs::File::open(bench.path("log")).unwrap().set_modified(later).unwrap();
+    let mut follower = bench.start();
+    bench.drain(&mut follower);
+    follower.lost_since().is_some()
+}
+
+#[test]
+fn an_empty_log_that_has_been_emptied_again_during_a_stop_is_a_loss() {
+    assert!(is_loss_after_a_distant_copytruncate(""));
+}
+
+#[test]
+#[should_panic(expected = "the lines are lost in silence")]
+fn an_empty_log_that_has_been_emptied_and_written_to_during_a_stop_is_a_loss() {
+    assert!(is_loss_after_a_distant_copytruncate(&numbered(100..200)), "the lines are lost in silence");
+}
