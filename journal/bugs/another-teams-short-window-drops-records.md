@@ -1,6 +1,6 @@
 # Another team's short window dropped a rule's timeouts
 
-**Fixed.** Found by testers of the connectors and of the operator's tools, with `another_teams_short_window_drops_records` and `one_teams_short_window_drops_anothers_records`.
+**Partly fixed.** Found by testers of the connectors and of the operator's tools, with `another_teams_short_window_drops_records` and `one_teams_short_window_drops_anothers_records`.
 
 **How it showed.** A fifth of the requests timed out after 30 s, and were dated by their start. Another namespace added a rule with a window of 15 s. The timeouts were then late for every rule, and the first team's page resolved.
 

@@ -1,6 +1,6 @@
 # The default check of ages hid timeouts
 
-**Fixed.** Found by a tester of the fixes, with the script `default_age_hides_timeouts`.
+**Partly fixed.** Found by a tester of the fixes, with the script `default_age_hides_timeouts`.
 
 **How it showed.** 30% of a shipper's requests timed out after 65 s, and were dated by their start. Nobody had asked for a check of ages, yet they were late, and a rule over a minute was SAFE at 0.
 

@@ -1,6 +1,6 @@
 # A log format's last variable took in the rest of the line
 
-**Limit.** Under `$status $http_x_cache`, nginx writes `200 Miss oslo` both for the header `Miss oslo` and for `Miss` with a further field that the format does not name.
+**Partly fixed.** Under `$status $http_x_cache`, nginx writes `200 Miss oslo` both for the header `Miss oslo` and for `Miss` with a further field that the format does not name.
 The two need different readings, so [the format decides](../one-reading-of-a-line.md): its last text is the rest of the line. The case that was found is no longer silent. Where that rest ends as a further field
 usually does, in a number, a dash or a quoted text, the line is rejected and `tail` says where the quotes go.
 `a_last_header_is_the_rest_of_the_line_unless_that_ends_as_a_further_field_would` tests both sides. What follows is the earlier fix, whose code is gone.

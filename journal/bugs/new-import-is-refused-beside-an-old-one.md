@@ -6,6 +6,6 @@
 
 **The cause.** Namespaces must declare a field alike, and the default of `__name__` has changed.
 
-**What was weighed.** A field of another name would be lacking in the sites' logs, so every imported rule would lose its window. The upgrade steps say to replace both in one edit.
+**What was weighed.** A field of another name would be lacking in the sites' logs, so every imported rule would lose its window. Nor would renaming `__name__` be enough: each label that an alert tests was `required`, and now has a default. Only defaults of each namespace's own would mend it, and those were not built. The upgrade steps say to replace both in one edit.
 
 **The test** is `a_new_import_can_be_applied_beside_one_of_the_last_release`, which is expected to fail.

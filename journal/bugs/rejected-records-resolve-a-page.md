@@ -1,6 +1,6 @@
 # A site that rejected every record resolved its page
 
-**Fixed.** Found by the outside review of ff81bee6 in the documents, and shown by a tester of the connectors with `rejected_records_resolve_a_page`.
+**Partly fixed.** Found by the outside review of ff81bee6 in the documents, and shown by a tester of the connectors with `rejected_records_resolve_a_page`.
 
 **How it showed.** In an incident, a log's format gained a variable, so every line was rejected. A window later the rule was SAFE and its page resolved. Bodies that got 415 did the same.
 

@@ -1,6 +1,6 @@
 # With `--retire-on-stop`, a restart of a shipper paged a low total
 
-**Limit.** The packaged `tail` is mended, and others need the right signal. Found by testers of the connectors and of the operator's tools, with `retire` and `shippers retire slowly`.
+**Partly fixed.** The packaged `tail` is mended, and others need the right signal. Found by testers of the connectors and of the operator's tools, with `retire` and `shippers retire slowly`.
 
 **How it showed.** A restart of 9 to 15 s paged a `below` total.
 

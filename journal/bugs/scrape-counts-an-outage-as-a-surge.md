@@ -1,6 +1,6 @@
 # What a metric gained while it was off the page counted as a surge
 
-**Fixed.** Found by the outside review of ff81bee6. Its script is `scrape_counts_an_outage_as_a_surge`.
+**Partly fixed.** Found by the outside review of ff81bee6. Its script is `scrape_counts_an_outage_as_a_surge`.
 
 **How it showed.** A steady 100 a second read as 260. If one of several metrics left the page, which has no script, its rules were also SAFE meanwhile.
 

@@ -1,6 +1,6 @@
 # A metric's first burst was dropped
 
-**Fixed.** Found by a tester of the connectors' fixes, and caused by 4dac07eb. Its script is `scrape_drops_a_metrics_first_burst`.
+**Partly fixed.** Found by a tester of the connectors' fixes, and caused by 4dac07eb. Its script is `scrape_drops_a_metrics_first_burst`.
 
 **How it showed.** A counter that first appeared with 500, beside 100 other requests, counted nothing.
 

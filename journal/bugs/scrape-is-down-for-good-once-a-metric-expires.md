@@ -1,6 +1,6 @@
 # A metric that expired left its source down for good
 
-**Fixed.** Found by a tester of the connectors' fixes, and caused by 4dac07eb. Its script is `scrape_is_down_for_good_once_a_metric_expires`.
+**Partly fixed.** Found by a tester of the connectors' fixes, and caused by 4dac07eb. Its script is `scrape_is_down_for_good_once_a_metric_expires`.
 
 **The cause.** Exporters drop idle metrics, and every absence had become a gap.
 

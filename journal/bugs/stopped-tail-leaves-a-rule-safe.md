@@ -1,6 +1,6 @@
 # A dead `tail` left its rules SAFE
 
-**Fixed.** Found by the outside review of ff81bee6, which listed it as c4 among the weakened promises.
+**Partly fixed.** Found by the outside review of ff81bee6, which listed it as c4 among the weakened promises.
 
 **How it showed.** One dead server of 20 showed nowhere.
 

@@ -1,6 +1,6 @@
 # `tail` joins half a line, whose end was dropped, to the next line
 
-**Fixed.** Found by a tester of the fixes, with the script `tail_glues_a_dropped_half_line_to_the_next_line`.
+**Partly fixed.** Found by a tester of the fixes, with the script `tail_glues_a_dropped_half_line_to_the_next_line`.
 
 **How it shows.** The copy that `copytruncate` makes ends in half a line, whose end is written before the truncation. The emptied log's first whole line is then rejected: 199 of 200 count. It came with c2c4382e, and ff81bee6 counts 200.
 

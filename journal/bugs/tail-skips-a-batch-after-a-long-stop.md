@@ -1,6 +1,6 @@
 # `tail` skipped a batch after a long stop, or a file with another's first 4 KiB
 
-**Fixed.** A site keeps each shipper's last batch, and `tail` compares whole files.
+**Partly fixed.** A site keeps each shipper's last batch, and `tail` compares whole files.
 
 Found by the outside review of ff81bee6, as `tail_skips_a_batch_after_a_long_stop`.
 

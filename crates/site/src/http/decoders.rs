@@ -72,7 +72,10 @@ impl Decoders {
     /// Makes a whole batch too old for the rules with a window that is shorter than this.
     pub fn require_window(&self, decoded: &mut Decoded, window_ms: u64) {
         if window_ms > self.max_age_ms {
-            decoded.drop_all_as_late();
+            // A record of no weight only says that its series is there, which is true now.
+            let Decoded { batch, flaws, .. } = decoded;
+            flaws.late += batch.input();
+            batch.retain(&Vec::from_iter((0..batch.records).map(|it| batch.weights.get(it) == Some(&0))));
         } else if window_ms > 0 {
             let least = window_ms.div_ceil(TICK_MS).try_into().unwrap_or(u32::MAX);
             decoded.batch.ages.resize(decoded.batch.records, 0);
@@ -113,6 +116,15 @@ mod tests {
             decoders.require_window(&mut decoded, window_ms);
             assert_eq!((decoded.flaws.late, decoded.batch.ages), (4 - ages.len(), ages));
         }
+    }
+
+    #[test]
+    fn a_sources_backlog_is_not_late_for_its_records_of_no_weight() {
+        let (decoders, body) = (of_a_minute(), b"{\"w\": 0}\n{\"w\": 7}\n{\"w\": 0}\n");
+        let mut decoded =
+            decoders.get(false, Some("w")).decode(Format::Ndjson, Encoding::Identity, body).unwrap();
+        decoders.require_window(&mut decoded, 61_000);
+        assert_eq!((decoded.flaws.late, decoded.batch.weights), (1, vec![0, 0]));
     }
 
     #[test]

@@ -23,6 +23,14 @@ pub(crate) fn rivals(bad: u64, run_ticks: u64, good: u64) -> bool {
     bad.saturating_mul(2 * LATE_SPAN_TICKS) >= good.saturating_mul(run_ticks.max(LASTING_TICKS))
 }
 
+/// Whether a run of bad ticks has lasted twice as long as any pause between the good ticks of its last 10 s, oldest first. The
+/// good input has then stopped, so the run is all that there is, however small.
+pub(crate) fn outlasts(from: Tick, through: Tick, good: impl Iterator<Item = Tick>) -> bool {
+    let widen = |(longest, older): (u64, u64), age: u64| (longest.max(older.saturating_sub(age)), age);
+    let (longest_pause, _) = good.map(|tick| through.since(tick)).fold((0, LATE_SPAN_TICKS), widen);
+    through.since(from) >= LASTING_TICKS.max(2 * longest_pause)
+}
+
 /// How many records some batches held.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Offered {
@@ -151,7 +159,10 @@ impl Lateness {
     /// would drain, and resolve its page, before most of 10 s are.
     pub fn gaps(&self) -> impl Iterator<Item = Gap> {
         let growing = self.spell.clone().map(|(gap, _)| Gap { is_growing: true, ..gap });
-        let latest = || self.run(self.recent.iter().rev());
+        let good = self.recent.iter().filter(|(_, it)| it.accepted > it.late).map(|(tick, _)| *tick);
+        let only_input = gap_over(self.recent.iter().rev().take_while(is_mostly_late))
+            .filter(|run| outlasts(run.from, run.through, good));
+        let latest = || only_input.or_else(|| self.run(self.recent.iter().rev()));
         self.ended.iter().cloned().chain(growing.or_else(latest))
     }
 }
@@ -231,6 +242,29 @@ mod tests {
             lateness.seal(Tick(tick), &rules);
             assert_eq!(lateness.gaps().next(), None);
         }
+    }
+
+    /// The gaps at a tick, if ticks 200 to 239 have only late records, and a tenth as many as the others have good ones.
+    fn gaps_of_a_small_run(at: u64) -> Vec<(u64, u64)> {
+        let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()', above = 1 }]").unwrap();
+        let mut lateness = Lateness::default();
+        for tick in 0..=at {
+            let (accepted, late) = if (200..240).contains(&tick) { (0, 10) } else { (100, 0) };
+            lateness.push(Tick(tick), Offered { accepted, late }, &rules);
+            lateness.seal(Tick(tick), &rules);
+        }
+        lateness.gaps().map(|gap| (gap.from.0, gap.through.0)).collect()
+    }
+
+    #[test]
+    fn few_late_records_are_a_gap_once_the_good_input_has_stopped() {
+        assert_eq!(gaps_of_a_small_run(210), [(200, 210)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "they are forgotten")]
+    fn few_late_records_stay_a_gap_when_the_good_input_returns() {
+        assert_eq!(gaps_of_a_small_run(250), [(200, 239)], "they are forgotten");
     }
 
     #[test]
