@@ -6,7 +6,7 @@
 
 **Cause.** An empty log has no content to be known by, and it was still the same file.
 
-**Fix.** A log that is still empty, but has been modified while nobody looked, is a loss unless a rotation of that time is found.
+**Fix.** A log that is still empty, but has been modified while nobody looked, is a loss unless a rotation of that time is found. The script now shows `source_down`. It still fails, since it asks for the page of those lines.
 
 **Test.** `an_empty_log_that_has_been_emptied_again_during_a_stop_is_a_loss`.
 
