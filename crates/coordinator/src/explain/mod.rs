@@ -16,6 +16,7 @@ use axum::http::StatusCode;
 use safezone_explain::{Answer, Inquiry, Outcome, Question, Scope};
 use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
+use safezone_protocol::timing::MAX_SKEW_MS;
 use safezone_protocol::{Group, Now, SiteId, SiteView, Tick};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
@@ -121,8 +122,8 @@ async fn inquire(
     let (sites, classes): (Vec<_>, Vec<_>) =
         present.filter_map(|it| Some((it, subject.class_of(it.site)?))).unzip();
     let (rule, began) = (&subject.rule, Instant::now());
-    // The tick that is under way has every record that was acknowledged before the call.
-    let tick = now.tick();
+    // No record that was acknowledged before the call has a later tick, even at a site whose clock is ahead.
+    let tick = Tick::at(now.unix_ms + MAX_SKEW_MS);
     let mut inquiry = Inquiry::new(&rule.condition, &classes, subject.top, asker.proof_bytes());
     let (mut missing, mut flaws) = (BTreeMap::new(), BTreeMap::new());
 

@@ -417,6 +417,20 @@ fn an_edit_of_the_value_pages_nobody_for_an_absence() {
     assert_eq!(told(&stage), [""; 0], "the absence has paged");
 }
 
+/// A leader of ff81bee6 stores no last sums for such a rule. See journal/bugs/upgrade-beside-an-absent-site-pages.md.
+#[test]
+#[should_panic(expected = "the upgrade has paged")]
+fn a_takeover_from_the_last_release_pages_nobody_for_an_absence() {
+    let [config, _] = totals("above = 10");
+    let mut stage = staged(&config, [-500, 100, 0]);
+    stage.cut_off.insert((0, 0));
+    stage.run(15_000);
+    assert_eq!(told(&stage), [""; 0]);
+    stage.restore(Stored { last_sums: Default::default(), ..stage.back_up() });
+    stage.run(15_000);
+    assert_eq!(told(&stage), [""; 0], "the upgrade has paged");
+}
+
 #[test]
 fn keeping_a_silent_key_for_its_wait_leaves_the_fingerprint_alone() {
     let [_, config] = totals("below = 5\nfor = '1h'");

@@ -204,6 +204,21 @@ async fn the_top_of_a_million_values_is_exact() -> Result<()> {
     Ok(())
 }
 
+/// Each call begins 60 ms into a tick, when a site whose clock is 50 ms ahead has begun the next.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_window_ends_no_sooner_than_the_tick_of_a_site_whose_clock_is_slightly_ahead() -> Result<()> {
+    let cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await?;
+    all_are_present(&cluster).await?;
+    let unix_ms = || u64::try_from(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis()).unwrap();
+    for _ in 0..3 {
+        tokio::time::sleep(std::time::Duration::from_millis((160 - unix_ms() % 100) % 100)).await;
+        let at_the_site = safezone_protocol::Tick::at(unix_ms() + 50);
+        let explained = async || explain(&cluster, 0, "errors", &json!({"by": ["status"]})).await.ok();
+        assert!(wait_until("it is explained", PATIENCE, explained).await?.tick >= at_the_site.0);
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_the_window_counts_and_a_field_that_the_log_lacks_is_owned_up_to() -> Result<()> {
     let rules = "rule = [{ name = 'errors', value = 'count()', window = '1h', above = 1 },
