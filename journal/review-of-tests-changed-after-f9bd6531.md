@@ -13,7 +13,7 @@ No existing plan has another seed or workload, or fewer timings, and no planted 
 | `sim/invariants.rs` lets a held incident stay under SAFE if one of its sites had leave during it | The leave may be long over, and the site may never have gone. `pages.rs` still catches that. The rest of the change is stricter | Require that the site was away |
 
 The first two have since been put back as this says. That change has not been reviewed.
-The third now needs a fault that kept the site away during its leave, and no earlier than a lease and 3 s before the incident was held. It was also too strict: an open incident is rightly kept on the very cut that has its site back, as in the plan `page-is-kept-as-its-site-returns-from-leave`. There the site must have been away within 3 s.
+The third now needs a fault that kept the site away during its leave, and no earlier than a lease and 3 s before the incident was held. It was also too strict: an open incident is rightly kept on the very cut that has its site back, as in the plan `page-is-kept-as-its-site-returns-from-leave`. There the site must have been away within 6 s.
 
 ## Looser, and rightly so
 

@@ -12,4 +12,4 @@
 
 **Tests.** `a_gap_takes_no_short_window_above_a_long_one_and_a_surge_still_pages` and `a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow`. `a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later` is expected to fail.
 
-**Cost.** While a gap is in the long window, a surge pages only if it is across with that gap filled.
+**Cost.** While a gap is in the long window, a surge pages only if it is across with that gap filled. That is later than is promised, so `a_surge_that_a_gap_could_explain_pages_by_its_deadline` is expected to fail.

@@ -1,6 +1,6 @@
 # A page outlives its rule's last site
 
-**Fixed.** The outside review of ff81bee6 found it, with the script `page_outlives_its_rules_last_site`.
+**Partly fixed.** The outside review of ff81bee6 found it, with the script `page_outlives_its_rules_last_site`.
 
 **How it showed.** The only site of a rule failed and was retired or relabelled, and its page stayed open.
 
@@ -13,4 +13,6 @@ So while the rule has an open incident, that edit is refused unless it has `--en
 
 **Tests.** `a_page_ends_when_its_rules_last_site_is_retired`, `a_page_ends_when_its_rules_last_site_is_relabelled` and `a_label_takes_the_last_site_of_an_incident_only_if_that_is_meant_and_then_ends_it`.
 
-**Cost.** A site that is added again while it still fails pages anew. A script that moves a rule's last site in an incident gets 400. `sites restore` is never refused, and keeps such pages open, as does an incident that opens while the edit is being stored.
+**Cost.** A site that is added again while it still fails pages anew. A script that moves a rule's last site in an incident gets 400.
+
+**What is left.** `sites restore` is never refused, and keeps such pages open, as does an incident that opens while the edit is being stored. `a_page_ends_when_its_rules_last_site_is_relabelled_unconfirmed` is expected to fail.

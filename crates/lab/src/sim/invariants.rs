@@ -92,7 +92,7 @@ fn held_since_ms(copy: &LocalCopy, change: &Change) -> u64 {
 fn was_excused(site: usize, since_ms: u64, leaves: &[Maintenance], faults: &[FaultSpan]) -> bool {
     let keeps_away = |kind: &FaultKind| match kind {
         FaultKind::RefusingLate(_) | FaultKind::Filling(_) => false,
-        kind => kind.site() == Some(site) || *kind == FaultKind::Lossy,
+        kind => kind.site() == Some(site),
     };
     leaves.iter().filter(|leave| leave.site == site).any(|leave| {
         let is_in_leave = |it: &FaultSpan| {

@@ -306,6 +306,17 @@ fn a_page_ends_when_its_rules_last_site_is_retired() {
 
 #[test]
 fn a_page_ends_when_its_rules_last_site_is_relabelled() {
+    assert_page_ends_with_a_label(true);
+}
+
+/// See journal/bugs/page-outlives-its-rules-last-site.md.
+#[test]
+#[should_panic(expected = "the page is still open")]
+fn a_page_ends_when_its_rules_last_site_is_relabelled_unconfirmed() {
+    assert_page_ends_with_a_label(false);
+}
+
+fn assert_page_ends_with_a_label(is_confirmed: bool) {
     for config in configs("sites = \"region == 'eu'\"") {
         let mut stage = Stage::with_config(1, &config);
         stage.run(3_000);
@@ -315,9 +326,9 @@ fn a_page_ends_when_its_rules_last_site_is_relabelled() {
         assert_eq!(told(&stage), ["firing"], "{config}");
         stage.edit_fleet(|fleet| {
             fleet.sites[1].labels.insert("region".into(), "us".into());
-            fleet.ends_incidents = true;
+            fleet.ends_incidents = is_confirmed;
         });
-        stage.run(3_000);
+        stage.run(if is_confirmed { 3_000 } else { 150_000 });
         assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open: {config}");
     }
 }

@@ -475,6 +475,18 @@ fn a_paused_site_pages_nobody_before_its_shippers_have_caught_up() {
 
 #[test]
 fn a_paused_site_takes_no_share_across_before_its_shippers_have_caught_up() {
+    assert_no_share_pages_at_a_return(700);
+}
+
+/// See journal/bugs/paused-site-pages-as-it-returns.md.
+#[test]
+#[should_panic(expected = "its return has paged")]
+fn a_returning_site_takes_no_share_across_while_its_window_fills() {
+    assert_no_share_pages_at_a_return(4_000);
+}
+
+/// Site 0 has the good records, and lacks them for so long after its return.
+fn assert_no_share_pages_at_a_return(empty_ms: u64) {
     let plain = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 0.1".to_owned();
     for config in [plain, format!("{}{}", crate::stage::KEYED_CONFIG, crate::groups::ERRORS)] {
         let set = |stage: &mut Stage, good| {
@@ -492,7 +504,7 @@ fn a_paused_site_takes_no_share_across_before_its_shippers_have_caught_up() {
         stage.run_to(70.0);
         assert_eq!(told(&stage), [""; 0], "{config}");
         bring_back(&mut stage, 0);
-        stage.run(700);
+        stage.run(empty_ms);
         set(&mut stage, 40_000);
         stage.run(5_000);
         assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
@@ -501,6 +513,18 @@ fn a_paused_site_takes_no_share_across_before_its_shippers_have_caught_up() {
 
 #[test]
 fn a_gap_takes_no_short_window_above_a_long_one_and_a_surge_still_pages() {
+    assert_a_surge_pages_after_a_gap(400);
+}
+
+/// See journal/bugs/gap-pages-a-comparison-of-windows.md.
+#[test]
+#[should_panic(expected = "the surge has not paged")]
+fn a_surge_that_a_gap_could_explain_pages_by_its_deadline() {
+    assert_a_surge_pages_after_a_gap(170);
+}
+
+/// Each site has had 100 records in 10 s, and comes to have so many.
+fn assert_a_surge_pages_after_a_gap(surge: i128) {
     let config = "[[rule]]\nname = 'r'\nvalue = 'rate()[10s] / rate()'\nwindow = '1m'\nabove = 1.8";
     let mut stage = Stage::with_config(1, config);
     let windows = stage.rules().rules()[0].windows.clone();
@@ -517,9 +541,9 @@ fn a_gap_takes_no_short_window_above_a_long_one_and_a_surge_still_pages() {
     stage.run_to(85.0);
     assert!(matches!(status(&stage), Status::Firing(_)));
     assert_eq!(told(&stage), [""; 0]);
-    set(&mut stage, 400, 550);
+    set(&mut stage, surge, surge + 150);
     stage.run(3_000);
-    assert_eq!(told(&stage), ["firing"]);
+    assert_eq!(told(&stage), ["firing"], "the surge has not paged");
 }
 
 /// See journal/bugs/maintenance-parts-a-status-from-its-page.md.
