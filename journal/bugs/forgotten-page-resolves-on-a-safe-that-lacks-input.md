@@ -8,7 +8,7 @@
 
 **Fix.** The pager follows what each rule's changes lack. A forgotten page outlasts a site's first two minutes of maintenance, the first 4 s after a site's return (and up to a lease more under a `for`, since such a rule is judged less often), and one window after a refusal, up to two minutes.
 
-**What failed.** The first fix took a site for back when a cut had its inputs, and its tests passed. But the pager's changes come with their inputs left out, so it saw no return, as the tester showed with `early away`.
+**What failed.** The first fix took a site for back when a cut had its inputs, and its tests passed. But the pager's changes come with their inputs left out, so it saw no return, as the tester showed with `early away`. A site that was back from maintenance also held finished pages for all of its two minutes, as a tester of the fix showed with `back_from_maint`.
 
 **Tests.** Those in `paging/tests/lacks.rs`. `a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain` required the resolution at the very SAFE with which a site returned. It now requires it exactly 4 s later.
 

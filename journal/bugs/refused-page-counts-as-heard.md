@@ -1,16 +1,14 @@
-# A page that a proxy before Alertmanager refused was lost if its incident ended first
+# A page that a proxy before Alertmanager refuses is lost if its incident ends first
 
-**Partly fixed.** Found by a tester of the connectors, with the script `alertmanager-refused-page-is-lost`. ff81bee6 has it too.
+**Open.** Found by a tester of the connectors, with the script `alertmanager-refused-page-is-lost`. ff81bee6 has it too.
 
-**How it showed.** For 22 s a proxy answered 403 to the requests that held one rule's alerts. An incident of 8 s within that was never notified.
+**How it shows.** For 22 s a proxy answered 403 to the requests that held one rule's alerts. An incident of 8 s within that was never notified. `SafezonePagesUndelivered` was open.
 
-**Cause.** Once a refused request had been sent again in parts, all of its alerts counted as heard of, the refused ones too.
+**Cause.** Once a refused request has been sent again in parts, all of its alerts count as heard of, the refused ones too.
 
-**Fix.** A refused alert stays unheard of. It goes with each second's repeats, and its resolution waits until it has been taken.
+**What failed.** A refused alert stayed unheard of for 15 minutes, and went with each second's repeats. That passed the script. But a tester of the fix had a firewall refuse 30 made-up keys, with the scene `waf`.
+Long after those had recovered, every request was split, 48 times a second. Real customers' resolutions shared the part that was given up, so their pages stayed open, and another rule's page came after 6 s. A visitor can cause that, so the fix was undone.
 
-**Tests.** `an_incident_whose_page_was_refused_until_its_end_still_fires_at_alertmanager` and `an_incident_that_ends_while_a_proxy_refuses_its_page_is_shown_once_that_is_taken`.
+**What is left to try.** Refused alerts could go in requests of their own, a few a second.
 
-**Cost.** Requests are split for as long as such an alert is tried.
-
-**What is left.** It is given up 15 minutes after its start. A visitor can make up keys that a firewall refuses for good, and those would otherwise pile up and spoil every request of their rule.
-`SafezonePagesUndelivered` is open meanwhile. `an_incident_is_shown_however_long_a_proxy_has_refused_its_page` is expected to fail.
+**Test.** `an_incident_whose_page_was_refused_until_its_end_still_fires_at_alertmanager` is expected to fail.

@@ -8,3 +8,4 @@
 A receiver that keeps each alert's last id, as [the reference](../../docs/reference/webhooks.md) asks, is not affected.
 
 **Test.** `a_page_whose_answer_is_lost_comes_again_within_a_thousand_ids` is expected to fail.
+`checks/every_key.py --seed 41 --down` and the story `bystander_and_leader_die_in_a_storm` of `checks/stories.py` fail for it too.

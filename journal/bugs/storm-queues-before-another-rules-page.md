@@ -10,11 +10,13 @@ With the fix it needs 8.7 s, since one more page leaves beside a request that is
 
 **Fix.** If three or more are open and the answers still come about as far apart as single ones did, the receiver gets pages singly for a minute.
 
-So does one that refuses one of several with any status but 400, 413 or 422. At first only 408, 429 and 5xx counted, and an nginx whose `limit_conn` answered 409 refused 285 requests of one storm.
-
 **Test.** `only_a_receiver_that_is_faster_for_several_requests_goes_on_getting_them`.
 
 **Cost.** A receiver with several workers that becomes several times slower in a storm is taken for such a one too.
 
 **What is left.** Only sending several shows whether they help. So a receiver that slows down within the six answers of that trial, once a minute, still has them queued. One that takes about 0.2 to 0.5 s keeps two open.
 `a_receiver_with_one_worker_never_has_a_second_page_of_a_storm_queued` is expected to fail.
+
+**A limit on connections that answers 409.** Only 408, 429 and 5xx count as overload, so such an nginx refused 285 requests of one storm, and a ticket opened. No page was lost.
+Counting nearly every refusal mended that, and was undone: one page that a receiver answered with 404 then slowed a whole storm from 40 pages a second to 8.
+`a_receiver_that_turns_away_a_second_request_with_409_gets_one_at_a_time` is expected to fail.

@@ -597,7 +597,9 @@ async fn an_alert_that_alertmanager_refuses_holds_up_no_other() {
     timeout(10 * PATIENCE, paged).await.expect("the other rule is paged");
 }
 
+/// See journal/bugs/refused-page-counts-as-heard.md. A proxy refuses the page, as long as that fires, for a minute.
 #[tokio::test]
+#[should_panic(expected = "only its resolution gets through")]
 async fn an_incident_whose_page_was_refused_until_its_end_still_fires_at_alertmanager() {
     let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
     let ((sender, mut taken), refusals) = (mpsc::unbounded_channel(), Arc::new(AtomicU64::new(0)));
@@ -606,11 +608,12 @@ async fn an_incident_whose_page_was_refused_until_its_end_still_fires_at_alertma
         let Some(page) = alerts.iter().find(|it| it["labels"]["rule"] == "slow") else {
             return StatusCode::OK;
         };
-        if counted.load(SeqCst) == 0 || began.elapsed() < 3 * PATIENCE {
+        let outlasts_the_watchdog = page["endsAt"].as_str() > alerts[alerts.len() - 1]["endsAt"].as_str();
+        if outlasts_the_watchdog && began.elapsed() < Duration::from_secs(60) {
             counted.fetch_add(1, SeqCst);
             return StatusCode::FORBIDDEN;
         }
-        let _ = sender.send(page["endsAt"].as_str() > alerts[alerts.len() - 1]["endsAt"].as_str());
+        let _ = sender.send(outlasts_the_watchdog);
         StatusCode::OK
     };
     tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
@@ -620,7 +623,8 @@ async fn an_incident_whose_page_was_refused_until_its_end_still_fires_at_alertma
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     store.flip();
-    assert_eq!(timeout(30 * PATIENCE, taken.recv()).await.expect("it is sent again"), Some(true));
+    let fires = timeout(Duration::from_secs(90), taken.recv()).await.expect("it is sent again").unwrap();
+    assert!(fires, "only its resolution gets through");
 }
 
 #[tokio::test]

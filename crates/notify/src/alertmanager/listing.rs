@@ -18,9 +18,6 @@ pub(super) const ALERT_LIFETIME_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 /// No leader has an alert that has gone without a repeat for this long.
 const ABANDONED_MS: u64 = 3 * OVERDUE_MS;
 
-/// A leader repeats each of its alerts within this long, unless it has over 15,000.
-const UNREPEATED_MS: u64 = 30_000;
-
 /// How far Alertmanager's clock may be behind ours, for an alert that the store has forgotten to resolve there.
 const CLOCK_BEHIND_MS: u64 = 1000;
 
@@ -110,31 +107,26 @@ impl Comparison {
             return;
         }
         let was_superseded = self.superseded[1].contains(&held.labels);
+        let fate = paging.fate_of(&held.labels, heir, was_superseded, stored);
+        paging.note_forgotten(&held.labels, heir, unix_ms(&held.starts_at)..held.end_ms(asked_unix_ms), fate);
+        self.superseded[0].extend((was_superseded || fate == Fate::Superseded).then(|| held.labels.clone()));
         // One that was repeated lately may be another fleet's, or may have resolved since it was listed.
         let left_ms = unix_ms(&held.ends_at).saturating_sub(asked_unix_ms);
         let is_overdue = left_ms < ALERT_LIFETIME_MS - ABANDONED_MS / 2;
         let epoch = held.annotations.get("epoch").and_then(|epoch| epoch.parse().ok()).map(Epoch);
         let is_ours = held.labels.get(FLEET) == Some(fleet)
             || epoch.is_some_and(|it| paging.may_have_lost(&held.labels, it, stored));
-        // One that is about to lapse was not sent with our lifetime.
-        let is_unrepeated_for = |ms| (ABANDONED_MS..ALERT_LIFETIME_MS - ms).contains(&left_ms);
-        let is_abandoned = is_ours && is_unrepeated_for(ABANDONED_MS);
-        let fate = match paging.fate_of(&held.labels, heir, was_superseded, stored) {
-            Fate::Relabelled if is_unrepeated_for(UNREPEATED_MS) => Fate::Over,
-            // Its rule or its site is gone from the store, and it would otherwise fire for the rest of its lifetime.
-            Fate::Foreign if is_abandoned => Fate::Over,
-            fate => fate,
-        };
-        paging.note_forgotten(&held.labels, heir, unix_ms(&held.starts_at)..held.end_ms(asked_unix_ms), fate);
-        self.superseded[0].extend((was_superseded || fate == Fate::Superseded).then(|| held.labels.clone()));
+        let is_abandoned = is_ours && (ABANDONED_MS..ALERT_LIFETIME_MS - ABANDONED_MS).contains(&left_ms);
         match fate {
             Fate::Over => self.forgotten.push(held),
+            // Its rule or its site is gone from the store, and it would otherwise fire for the rest of its lifetime.
+            Fate::Foreign if is_abandoned => self.forgotten.push(held),
             // Another page has taken its place, and has until the next listing to adopt its id.
             Fate::Superseded if is_abandoned => self.forgotten.extend(was_superseded.then_some(held)),
             Fate::MayGoOn | Fate::Superseded if is_overdue => {
                 self.forgotten.push(Held { goes_on: true, ..held })
             }
-            Fate::MayGoOn | Fate::Superseded | Fate::Relabelled | Fate::Foreign => {}
+            Fate::MayGoOn | Fate::Superseded | Fate::Foreign => {}
         }
     }
 

@@ -18,8 +18,6 @@ pub(crate) enum Fate {
     Foreign,
     /// It is ours, and nothing calls for it.
     Over,
-    /// It would be over, but its rule and its row now give other labels. It is ours unless a fleet of our name repeats it.
-    Relabelled,
     /// Its incident may go on, so it must not lapse.
     MayGoOn,
     /// The same, and the store has an incident of its group. It is over when that one is.
@@ -76,11 +74,11 @@ impl PagingState {
             labels.clone(),
             matches!(fate, Fate::MayGoOn | Fate::Superseded),
         );
-        if fate == Fate::Over {
-            // Nothing says which labels were the group's, if the rule is gone.
-            let rule = labels.get("rule").and_then(|name| self.rule(name));
-            let group = rule.map(|it| labels::values_of(&labels::group_in(&labels, it))).unwrap_or_default();
-            let (fleet, labels) = (labels.get(FLEET).map(str::to_owned), labels.without(FLEET));
+        if let Some(rule) = labels.get("rule").and_then(|name| self.rule(name)).filter(|_| fate == Fate::Over)
+        {
+            let (group, fleet) =
+                (labels::values_of(&labels::group_in(&labels, rule)), labels.get(FLEET).map(str::to_owned));
+            let labels = labels.without(FLEET);
             let like = Alert { group, fleet, ..Alert::new(Kind::Crossing, labels, 0, Evidence::default()) };
             self.book.resolve_lost(incident, like, unix_ms.end, "This incident is over");
         }
@@ -152,8 +150,6 @@ impl PagingState {
             Fate::MayGoOn
         } else if may_have_our_name && has_our_labels {
             Fate::Over
-        } else if has_our_name && id.is_some_and(|id| self.blanks.contain(id)) {
-            Fate::Relabelled
         } else {
             Fate::Foreign
         }

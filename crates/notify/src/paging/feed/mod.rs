@@ -19,9 +19,6 @@ pub(crate) use self::replica::{OVERDUE_MS, REPEAT_MS, Replica};
 use super::Bounds;
 use crate::Alert;
 
-/// An incident that is refused counts as unheard of until it is this old.
-const REFUSED_FOR_MS: u64 = 15 * 60 * 1000;
-
 /// Alertmanager's replicas tell each other what they have notified. So they count as one receiver that must hear of each
 /// incident, and yet each is sent every alert.
 #[derive(Clone, Debug, Default)]
@@ -58,16 +55,6 @@ impl Feed {
             alerts.iter().for_each(|alert| self.hearing.note_heard(from_ms, alert));
         }
         self.replicas[nth].note_answer(now_ms, alerts, was_quick);
-    }
-
-    /// It has refused these of a request, and takes others. They go with the repeats from now on, so that they hold up nothing,
-    /// and their resolutions wait until they have been taken. A visitor can make up keys that a proxy refuses for good, so
-    /// that has an end.
-    pub fn note_refused(&mut self, nth: usize, (now_ms, now_unix_ms): (u64, u64), alerts: &[Arc<Alert>]) {
-        for alert in alerts.iter().filter(|it| it.starts_at_unix_ms + REFUSED_FOR_MS < now_unix_ms) {
-            self.hearing.note_heard(now_ms, alert);
-        }
-        self.replicas[nth].note_sent(now_ms, alerts);
     }
 
     /// A replica has restarted, or has begun to notify. What was sent before may have reached nobody.

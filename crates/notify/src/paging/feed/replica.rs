@@ -81,11 +81,6 @@ impl Replica {
         self.duty.note_answer(now_ms);
         let grown = self.room.map(|room| if was_quick { 2 * room } else { room + 1 });
         self.room = grown.filter(|room| *room < ALERTS_PER_REQUEST);
-        self.note_sent(now_ms, alerts);
-    }
-
-    /// These are no longer news.
-    pub(super) fn note_sent(&mut self, now_ms: u64, alerts: &[Arc<Alert>]) {
         alerts.iter().for_each(|alert| self.with_queue(&alert.labels, |it| it.note_taken(now_ms, alert)));
     }
 
