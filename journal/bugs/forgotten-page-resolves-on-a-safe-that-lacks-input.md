@@ -8,11 +8,14 @@
 
 **Fix.** The pager follows what each rule's changes lack. A forgotten page outlasts a site's first two minutes of maintenance, the first 4 s after a site's return (and up to a lease more under a `for`, since such a rule is judged less often), and one window after a refusal, up to two minutes.
 
-**What failed.** The first fix took a site for back when a cut had its inputs, and its tests passed. But the pager's changes come with their inputs left out, so it saw no return, as the tester showed with `early away`. A site that was back from maintenance also held finished pages for all of its two minutes, as a tester of the fix showed with `back_from_maint`.
+**What failed.** The first fix took a site for back when a cut had its inputs, and its tests passed. But the pager's changes come with their inputs left out, so it saw no return, as the tester showed with `early away`.
 
 **Tests.** Those in `paging/tests/lacks.rs`. `a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain` required the resolution at the very SAFE with which a site returned. It now requires it exactly 4 s later.
 
-**Cost.** Nobody knows which site was at fault, so a forgotten page whose incident is over waits as long, for any site of its rule. Each new leader starts the two minutes again.
+**Cost.** Nobody knows which site was at fault, so a forgotten page whose incident is over waits as long, for any site of its rule. Each new leader starts the two minutes again. Under a `for` just short of the lease, the wait after a return can take a resolution a few seconds past its deadline.
 
 **What is left.** A failure that takes longer than those times to show again pages anew, and so does one whose site's absence or refusal had ended before the rule's first status.
 `a_forgotten_page_waits_for_a_long_window_to_fill_after_a_refusal` is expected to fail. To wait for a whole window would keep a finished page open for up to a day after one short refusal.
+
+A site that is back from maintenance still holds finished pages for the rest of its two minutes, as a tester of the fix showed with `back_from_maint`. A rule that stays SAFE has no change at that return, and the pager hears only of changes.
+That came with the fix, which stays, since a page that resolves in its failure is worse. The pager could go by the read lease's excluded sites instead. `a_change_shows_that_a_site_which_was_on_maintenance_at_a_restore_is_back` is expected to fail.
