@@ -31,7 +31,7 @@ own code and `rules test`'s evaluator, and the groups that fire are compared wit
 | 10,000 to 13,999 | With `ln`, `exp`, `^`, and quantiles as shares | None |
 | 20,000 to 23,999 | With `__names_all__` | None |
 | 30,000 to 31,999 | With `__line__` | None |
-| 880,000 to 881,999 | With a third of the alerts on recording rules | None |
+| 880,000 to 881,999 | With recording rules for a third of the alerts | None |
 
 With one fix at a time taken out, seeds 0 to 199 gave 18 differences without the tests of lines, 3 without still keys, 4 without tiny means and 1 without `__bounds__`.
 They gave none without the strict `<` at the top bound, which has a test of its own.

@@ -255,8 +255,12 @@ fn drawn_alerts_give_the_verdict_of_promtool() {
         let (marked, sums) = (alert.whole(), alert.sums);
         let expr = marked.replace(['«', '»'], "");
         let samples = draw_samples(random, &expr);
-        let file = rule_file(&expr, if random.random_ratio(1, 3) { &sums } else { &[] });
-        let ours = zeros(&firing(&file, is_grouped, scraped(&samples)));
+        let groups = |recorded| firing(&rule_file(&expr, recorded), is_grouped, scraped(&samples));
+        let plain = groups(&[]);
+        if random.random_ratio(1, 3) {
+            assert_eq!(groups(&sums), plain, "seed {seed}: recording rules change {expr}");
+        }
+        let ours = zeros(&plain);
         let all = zeros(if is_grouped { &GROUPS } else { &[""] });
         let filled = marked.replace('«', "(").replace('»', &format!(" or {all})"));
         // A group that has no series at all need not be known.

@@ -26,6 +26,7 @@ struct Metric {
     failures: usize,
     /// Whether it was only declared when it was last read, with no series.
     is_blank: bool,
+    has_had_series: bool,
 }
 
 fn count_of(readings: &Readings) -> f64 {
@@ -43,6 +44,7 @@ impl Metric {
     ) -> u64 {
         let mut gained = 0_u64;
         self.is_blank = readings.is_empty();
+        self.has_had_series |= !self.is_blank;
         self.counters.update(now, readings, false, names_all, |record| {
             gained = gained.saturating_add(record.weight);
             send(Some(self.read), record);
@@ -78,7 +80,7 @@ impl Metrics {
         mut send: impl FnMut(Option<Instant>, Record),
     ) -> bool {
         let (Page { metrics: mut page, failures, is_down }, last_read) = (page, self.last_read());
-        self.ignore_bare_declarations(&mut page, failures);
+        self.ignore_bare_declarations(&mut page, failures, is_down);
         self.has_been_up |= !is_down || page.values().any(|it| !it.is_empty());
         let names_all =
             self.naming_interval.is_some_and(|it| self.named.is_none_or(|named| now >= named + it));
@@ -123,16 +125,26 @@ impl Metrics {
                 is_idle: false,
                 failures,
                 is_blank,
+                has_had_series: !is_blank,
             };
             self.known.insert(name, metric);
         }
         is_unsure
     }
 
-    /// An exporter that has failed may still declare what it cannot read. That shows in a metric which loses its series as a
-    /// failure begins, or has its first ones as one ends: with a long past, or after nothing but that failure.
-    fn ignore_bare_declarations(&mut self, page: &mut BTreeMap<String, Readings>, failures: usize) {
-        let is_hidden = |it: &Metric| !it.is_blank && failures > it.failures;
+    /// An exporter that has failed may still declare what it cannot read. A collector's failure hides a metric that loses its
+    /// series with it. That of the whole exporter hides any that has ever had some, and all if none has any now.
+    /// The first series that come as a failure ends are a past if they are large, or if there has only been that failure.
+    fn ignore_bare_declarations(
+        &mut self,
+        page: &mut BTreeMap<String, Readings>,
+        failures: usize,
+        is_down: bool,
+    ) {
+        let is_bare = page.values().all(Readings::is_empty);
+        let is_hidden = |it: &Metric| {
+            failures > it.failures && (!it.is_blank || is_down && (it.has_had_series || is_bare))
+        };
         page.retain(|name, it| !it.is_empty() || !self.known.get(name).is_some_and(is_hidden));
         let most_that_is_new = if self.has_been_up { LONG_PAST } else { 0.0 };
         let has_a_past = |name: &String| page.get(name).is_some_and(|it| count_of(it) > most_that_is_new);

@@ -330,8 +330,19 @@ fn another_collectors_failure_hides_no_metric_that_has_yet_to_count() {
 
 #[test]
 fn another_collectors_failure_hides_no_metric_that_had_lost_its_series_before() {
-    let pages = ["e 1\nr 9", "# TYPE e counter\nr 1", "other_up 0\n# TYPE e counter\nr 2"];
+    let pages = ["e 1\nr 9", "# TYPE e counter\nr 1", "zfs_collector_success 0\n# TYPE e counter\nr 2"];
     assert!(play("e r", &pages).iter().all(|(is_seen, _)| *is_seen));
+}
+
+#[test]
+fn the_failure_of_a_whole_exporter_hides_a_metric_that_had_lost_its_series_before() {
+    for (first, beside) in [("e 1", ""), ("e 1", "r 1"), ("# TYPE e counter", "")] {
+        let pages = [first, "# TYPE e counter", "nginx_up 0\n# TYPE e counter", "e 600"];
+        let pages = pages.map(|page| format!("{page}\n{beside}"));
+        let played = play("e r", &pages.each_ref().map(String::as_str));
+        assert_eq!(Vec::from_iter(played.iter().map(|it| it.0)), [true, true, false, true], "{pages:?}");
+        assert!(played[3].1.iter().any(|record| record["age"] == 2), "{pages:?}");
+    }
 }
 
 #[test]

@@ -111,7 +111,7 @@ struct Source {
     #[serde(skip)]
     is_excused: bool,
     patience_ticks: u64,
-    /// A hash of each word of [`Notice::reads`].
+    /// A hash of each word of [`Notice::reads`], and of [`Notice::shipper`].
     #[serde(default)]
     reads: Vec<u64>,
     #[serde(skip)]
@@ -224,6 +224,9 @@ impl Sources {
         let is_up = notice.state == State::Up;
         // A source that is down may still send a part of its input, which covers no time.
         let down_since = known.filter(|it| it.state == State::Down).map(|it| it.covered);
+        let id = holder.map(|holder| holder.id);
+        let own = known.filter(|it| reads.is_empty() && id.is_none_or(|id| it.reads.contains(&id)));
+        let reads = own.map_or_else(|| reads.into_iter().chain(id).collect(), |it| it.reads.clone());
         let source = Source {
             state: notice.state,
             covered: down_since.or(since).filter(|_| !is_up).unwrap_or(tick),
@@ -231,7 +234,7 @@ impl Sources {
             is_excused: false,
             due: tick + notice.patience_ms() / TICK_MS,
             patience_ticks: notice.patience_ms() / TICK_MS,
-            reads: known.filter(|_| reads.is_empty()).map_or(reads, |it| it.reads.clone()),
+            reads,
             holder,
         };
         self.has_news |= known.is_none_or(|it| it.state != source.state || it.reads != source.reads);

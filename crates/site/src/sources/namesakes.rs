@@ -1,7 +1,8 @@
 //! Shippers that give the same name, as those of cloned servers do. Each has an entry of its own: `NAME`, `NAME #2` and so on.
 //!
 //! One that starts cannot be told from one that has rebooted, so it takes over an entry. If the shipper that held that
-//! entry lives, it is heard again, and gets a new one.
+//! entry lives, it is heard again. It then takes one that has been silent since, or else a new one. So there are as many
+//! entries as there have been shippers at one time.
 
 use safezone_protocol::{TICK_MS, Tick};
 use xxhash_rust::xxh3::xxh3_64;
@@ -11,11 +12,12 @@ use super::{Notice, Source, Sources, State};
 /// For so long after an entry is taken over, another shipper's request may be one that was sent before that.
 const REORDER_TICKS: u64 = 1_000 / TICK_MS;
 
-/// The shipper that an entry stands for. It is not saved, since a stale one would make a namesake of a rebooted server.
+/// The shipper that an entry stands for. The entry's `reads` have its id too, which is all that a restart keeps.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Holder {
     /// A hash of [`Notice::shipper`].
-    id: u64,
+    pub id: u64,
+    heard: Tick,
     /// When it took the entry over as it started.
     took_over: Option<Tick>,
 }
@@ -28,25 +30,30 @@ impl Sources {
         let name = &notice.source;
         let Some(shipper) = &notice.shipper else { return (name.clone(), None) };
         let id = xxh3_64(shipper.as_bytes());
+        let holder = |took_over| Some(Holder { id, heard: tick, took_over });
         if let Some((name, own)) = self.held(name, id) {
-            return (name.clone(), own.holder);
+            return (name.clone(), holder(own.holder.and_then(|it| it.took_over)));
         }
         if notice.reads.is_some() {
             let stalest = self.namesakes(name).min_by_key(freshness).map_or(name, |(name, _)| name);
-            return (stalest.clone(), Some(Holder { id, took_over: Some(tick) }));
+            return (stalest.clone(), holder(Some(tick)));
         }
-        let holder = Some(Holder { id, took_over: None });
         if let Some((name, _)) = self.unclaimed(name) {
-            return (name.clone(), holder);
+            return (name.clone(), holder(None));
         }
-        let is_recent = |then: Tick| then.0.abs_diff(tick.0) <= REORDER_TICKS;
-        let is_just_taken = |(_, it): &Entry| it.holder.and_then(|it| it.took_over).is_some_and(is_recent);
-        if let Some((name, taken)) = self.namesakes(name).find(is_just_taken) {
-            return (name.clone(), taken.holder);
+        let takeovers = self.namesakes(name).filter_map(|entry| Some((entry.1.holder?.took_over?, entry)));
+        if let Some((then, (taken_name, taken))) = takeovers.max_by_key(|(then, _)| *then) {
+            if then.0.abs_diff(tick.0) <= REORDER_TICKS {
+                return (taken_name.clone(), taken.holder);
+            }
+            let silent = self.namesakes(name).filter(|(_, it)| it.holder.is_some_and(|it| it.heard < then));
+            if let Some((name, _)) = silent.min_by_key(freshness) {
+                return (name.clone(), holder(None));
+            }
         }
         let mut names = [name.clone()].into_iter().chain((2_usize..).map(|nth| format!("{name} #{nth}")));
         let free = names.find(|it| !self.by_name.contains_key(it)).filter(|it| self.admits(it));
-        (free.unwrap_or_else(|| name.clone()), holder)
+        (free.unwrap_or_else(|| name.clone()), holder(None))
     }
 
     /// The name under which a shipper is listed, if it is.
@@ -56,7 +63,8 @@ impl Sources {
     }
 
     fn held(&self, name: &str, id: u64) -> Option<Entry<'_>> {
-        self.namesakes(name).find(|(_, it)| it.holder.is_some_and(|holder| holder.id == id))
+        self.namesakes(name)
+            .find(|(_, it)| it.holder.map_or(it.reads.contains(&id), |holder| holder.id == id))
     }
 
     /// The entry that a running shipper most likely had before the site restarted.
@@ -71,8 +79,9 @@ impl Sources {
     }
 }
 
-fn freshness((_, source): &Entry) -> (bool, Tick) {
-    (source.state == State::Up, source.covered)
+/// One that was stopped in good order is the likeliest to be starting again.
+fn freshness((_, source): &Entry) -> (bool, bool, Tick) {
+    (source.state != State::Stopping, source.state == State::Up, source.covered)
 }
 
 #[cfg(test)]
@@ -83,7 +92,11 @@ mod tests {
     use super::*;
 
     fn say(sources: &mut Sources, tick: u64, shipper: &str, is_starting: bool) {
-        let notice = Notice {
+        sources.hear(Tick(tick), notice(shipper, is_starting), None, false);
+    }
+
+    fn notice(shipper: &str, is_starting: bool) -> Notice {
+        Notice {
             source: "a".into(),
             every_ms: 1_000,
             state: State::Up,
@@ -91,8 +104,7 @@ mod tests {
             since_ms: None,
             reads: is_starting.then(|| shipper.into()),
             shipper: Some(shipper.into()),
-        };
-        sources.hear(Tick(tick), notice, None, false);
+        }
     }
 
     /// Has these shippers go on for ten seconds, and gives how many entries are then up, and how many are not.
@@ -144,6 +156,52 @@ mod tests {
         std::fs::write(data.path().join(FILE), sources.take_news().unwrap()).unwrap();
         assert_eq!(run(&mut Sources::load(data.path(), Tick(310)), 320, &["y", "x"]), (2, 1));
         assert_eq!(run(&mut Sources::load(data.path(), Tick(310)), 320, &["y"]), (1, 2));
+    }
+
+    #[test]
+    fn a_namesake_that_reboots_while_another_is_away_leaves_no_entry_behind() {
+        let mut sources = three_clones();
+        run(&mut sources, 210, &["x", "z"]);
+        say(&mut sources, 310, "x has rebooted", true);
+        assert_eq!(run(&mut sources, 310, &["x has rebooted", "z"]), (2, 1));
+        assert_eq!(run(&mut sources, 410, &["x has rebooted", "y", "z"]), (3, 0));
+    }
+
+    #[test]
+    fn namesakes_that_are_renamed_leave_no_entry_behind() {
+        let mut sources = three_clones();
+        for shipper in ["y", "x", "z"] {
+            sources.hear(Tick(210), Notice { source: shipper.into(), ..notice(shipper, true) }, None, false);
+        }
+        assert_eq!(Vec::from_iter(sources.states().into_keys()), ["x", "y", "z"]);
+    }
+
+    #[test]
+    fn a_namesake_that_restarts_with_its_site_does_not_stand_for_a_dead_one() {
+        let (mut sources, data) = (three_clones(), tempfile::tempdir().unwrap());
+        run(&mut sources, 210, &["y", "z"]);
+        std::fs::write(data.path().join(FILE), sources.take_news().unwrap()).unwrap();
+        let mut sources = Sources::load(data.path(), Tick(310));
+        say(&mut sources, 315, "y", true);
+        assert!(sources.gaps(Tick(316)).is_growing());
+    }
+
+    #[test]
+    #[should_panic(expected = "an old entry is left")]
+    fn cloned_scrapers_that_get_another_metric_leave_no_entry_behind() {
+        let mut sources = Sources::default();
+        for (name, start) in [("old", 100), ("new", 300)] {
+            for (tick, shipper) in (start..start + 100).step_by(5).zip(["x", "y"].into_iter().cycle()) {
+                let reads = (tick < start + 10).then(|| "metric".into());
+                sources.hear(
+                    Tick(tick),
+                    Notice { source: name.into(), reads, ..notice(shipper, false) },
+                    None,
+                    false,
+                );
+            }
+        }
+        assert_eq!(sources.states().len(), 2, "an old entry is left");
     }
 
     #[test]
