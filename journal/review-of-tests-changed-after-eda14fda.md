@@ -1,0 +1,53 @@
+# A check of the tests that changed after eda14fda
+
+A model that wrote none of these changes read each existing test, plan, judge and guarantee that changed between eda14fda and 6e9a83e0, and four older changes that had not been reviewed.
+The review was by reading, and no test was run. "The promises" are those of ff81bee6.
+No existing plan has another seed or workload, fewer timings or a new mark, and no planted bug is gone. With the mends below, none of these changes weakens one of the promises.
+
+## Looser than the promises demand
+
+| What changed | What passed | Since |
+|---|---|---|
+| The guarantees let refused records withhold the page of a short window over a long one | A late page, by an exception that the promises lack | Taken out. It is a known issue, with an expected failure |
+| The guarantees let any site that had been on a key's firing side hold its page (5f958576) | A page that stays open for two minutes after the value is back | The same |
+| `findings.rs` remembered that an alert had fired with no page through a redefinition, and not only through a rollback | A skipped `for` after the next blind spell | Mended |
+| The story of a relabelled last site confirms the label, and had lost its mark | `sites restore` still keeps such a page open | The old story is an expected failure again |
+| `import/tests/drawn.rs` sent a third of its seeds only through recording rules | A mistake in those seeds' plain alerts | A mend that checks both forms was read, and is stricter |
+| The simulator's site keeps its newest saved limits when it returns on an old disk | A restored row that such a site could not really dispute | **Open.** `swap_disk` should drop them. The simulator and the stories also save them at once, and a real site within 2 s |
+
+## Changed, and rightly so
+
+| What changed | Why |
+|---|---|
+| `checks/week.py` feeds its sites until the last fault has ended | The old check made `sales` truly fall. The judge, seeds and faults are the same |
+| `Trial::sight` passes over a status that was replaced before the call | `one_alert` can no longer fail on an epoch that goes back. Its wait would time out, and the checker still judges every sighting |
+| The test of a renewal waits for the certificate as well as the token | The token is written first. The 35 days are still asserted |
+| Two tests of `scrape` name a failed collector where they had `other_up 0` | That page looks just like a dead exporter's, which must be down. New tests demand that. The cost is that an unrelated `NAME_up 0` can blind a rule whose metric has no series |
+| A forgotten page resolves 4 s after its missing site's return, and not at once | The site may be at fault. But a `for` adds up to a lease, so one just under the lease can pass the deadline. No test bounds that |
+| `findings.rs` looks for a rollback since an incident's start, if no client saw it open | Nothing on record says what that alert was doing. No new test falsifies this case |
+| `sim/invariants.rs` lets an open incident be held under SAFE within 6 s of an excused site's absence | A page stays open while a site at fault is unseen. For a held incident the check is stricter, as the last review asked |
+| The guarantees: a label that takes a rule's last site in an incident must be confirmed | The incident still ends once the site leaves. That edit, and other `decimals` for a key in an incident, now get 400 |
+
+## The rest
+
+| What changed | Verdict |
+|---|---|
+| The checker counts only an excused site's true records toward a wait, and looks back only beside such a site (1f4bea70) | Stricter, as the last review asked |
+| The planted bug `last-sums-never-run-out` has a longer anchor (eda14fda) | The same bug in the same place |
+| Two stories lost their marks (907aef1f) | Stricter. But `a_page_does_not_resolve_without_a_part_that_its_site_never_named` does not show its bug, which is open with no expected failure |
+| The test of repeats past 1,000 ids was dropped (907aef1f) | It showed nothing. An expected failure has since replaced it |
+| The mock store of `delivery.rs` counts only the leader's giving way | Stricter. A new test judges the standbys |
+| Two plans lost their marks, as did the tests of a restored row, a padded protocol, namesakes and a removed rule | Stricter. `keep-firing-outlasts-a-takeover` passes because of `findings.rs`, and not of a fix to the product |
+| The tests of fixes that were undone are expected failures | They still demand the right answer |
+| `Stage` spells the keys of a number field, and several tests share their bodies with new ones | As strict. The old cases keep their values |
+
+## A tester's checker
+
+A tester of the core recorded runs of real processes, and loosened its checker after some had failed. That checker is not in the repository.
+Three of its excuses are within the promises: an absent site's last sums for two minutes, a wait that starts again after a lost disk's doubt, and a new page for a held incident. These go beyond them:
+
+- Some wrong answers are only listed, and fail no run. Its run of 1,164 s at eda14fda has 4 pages that resolved in their incidents, 8 that were over a lease late, and 2 cuts that name an old log. So that run broke promises.
+- So are 503s with every coordinator well, and pages that are across only on acknowledged records. Two more runs had those, and are unsettled.
+- Any site's lost disk or refusal excuses every rule's late resolution for a window, whether or not it could hide the failure. Otherwise a resolution may take 23 s, where the promises give 13 s.
+- Partial lookups near a lost disk are not judged, which is half of that run's.
+- A page of a count is not judged within 4% of its limit, and values need agree only to 1e-8.
