@@ -53,7 +53,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 self.keys.watch(slot, None).reconsider(|_| {});
             }
         }
-        if scope.members.is_empty() && scope.site_ahead().is_none() && scope.is_retired(self.rule()) {
+        if scope.members.is_empty()
+            && scope.site_ahead().is_none()
+            && scope.is_retired(self.rule(), ended, self.subject.lease_ms)
+        {
             self.keys.change_all(|_, watch| watch.alert.end(ended, &Uncounted::default()));
         }
         if doubt.is_some() {

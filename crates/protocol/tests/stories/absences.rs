@@ -316,6 +316,26 @@ fn a_page_ends_when_its_rules_last_site_is_relabelled_unconfirmed() {
     assert_page_ends_with_a_label(false);
 }
 
+#[test]
+fn a_label_that_was_once_confirmed_lets_no_later_edit_of_a_rule_resolve_its_page() {
+    for config in configs("sites = \"region == 'us'\"") {
+        let mut stage = Stage::with_config(1, &config);
+        for region in ["eu", "us"] {
+            stage.run(3_000);
+            stage.edit_fleet(|fleet| {
+                fleet.sites[1].labels.insert("region".into(), region.into());
+                fleet.ends_incidents = true;
+            });
+        }
+        set_failing(&mut stage, 1, true);
+        stage.run(15_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        stage.apply_rules(&config.replace("'us'", "'eu'"));
+        stage.run(10_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
 fn assert_page_ends_with_a_label(is_confirmed: bool) {
     for config in configs("sites = \"region == 'eu'\"") {
         let mut stage = Stage::with_config(1, &config);
