@@ -31,34 +31,28 @@ impl Reading<'_> {
     }
 
     /// Its sides, but a wait of `for` goes on while only an excused site's absence has brought the value back.
-    /// That is a guess, so it also gives the sites that it rests on.
-    pub fn sides_beside(&self, with_excused: Option<&Absences<'_>>) -> (Sides, Vec<SiteId>) {
+    pub fn sides_beside(&self, with_excused: Option<&Absences<'_>>) -> Sides {
         let sides = self.sides();
         let may_go_on = self.state.opening.is_some() && sides.seen != Some(Level::Across);
-        let guess = with_excused.filter(|_| may_go_on && sides.opens != Some(true));
-        match guess.and_then(|all| self.with_records_left_behind(all)) {
-            Some((sums, sites)) if self.level(&sums) == Some(Level::Across) => {
-                (Sides { opens: Some(true), ..sides }, sites)
-            }
-            _ => (sides, Vec::new()),
-        }
+        let sums = with_excused.filter(|_| may_go_on).and_then(|all| self.with_records_left_behind(all));
+        let goes_on = sums.is_some_and(|sums| self.level(&sums) == Some(Level::Across));
+        Sides { opens: if goes_on { Some(true) } else { sides.opens }, ..sides }
     }
 
-    /// The presumed sums with what the excused sites still have in the window, and the sites that have any. A status may come of
+    /// The presumed sums with what the excused sites still have in the window, if that is anything. A status may come of
     /// these, so they get no record that they have not taken.
-    fn with_records_left_behind(&self, all: &Absences<'_>) -> Option<(Vec<i128>, Vec<SiteId>)> {
+    fn with_records_left_behind(&self, all: &Absences<'_>) -> Option<Vec<i128>> {
         let (rule, holders) = (self.rule(), &self.state.holders);
-        let (mut sums, mut sites) = (self.elsewhere(holders)?, Vec::new());
+        let rest = self.elsewhere(holders)?;
+        let mut sums = rest.clone();
         let excused = all.sites.iter().filter(|it| self.absences.get(it.site).is_none());
         for absent in excused.filter(|it| !holders.contains(&it.site)) {
             let had = absent.stand_in.and_then(|it| it.word.sums.get(self.key));
             let Some((had, departure)) = had.zip(absent.departure) else { continue };
             let left = rule.windows.iter().map(|window| part_before(*window, all.tick, departure.heard));
-            let rest = sums.clone();
             add_scaled(rule, &mut sums, had, left);
-            sites.extend((sums != rest).then_some(absent.site));
         }
-        (!sites.is_empty()).then_some((sums, sites))
+        (sums != rest).then_some(sums)
     }
 
     fn is_explained(&self, filled: Option<&[i128]>, has_excused: bool) -> bool {

@@ -137,3 +137,22 @@ fn a_new_disk_hides_no_failure_of_a_customer_that_its_site_had_never_had() {
     stage.run(3_000);
     assert_eq!(told(&stage), ["firing"]);
 }
+
+/// Site 0 has nine tenths of a calm customer, which has never needed a floor of it.
+/// See journal/bugs/new-disk-hides-a-new-keys-failure.md.
+#[test]
+#[should_panic(expected = "a healthy customer has paged")]
+fn a_new_disk_pages_no_old_customer_for_a_small_failure_elsewhere() {
+    let mut stage = Stage::keyed(1, &format!("{}window = '10m'", crate::groups::ERRORS));
+    stage.keeps_marks = true;
+    stage.set(0, "acme", [18_000, 0]);
+    stage.run_to(40.0);
+    stage.logs[0] = safezone_protocol::LogId(8);
+    stage.set(0, "acme", [600, 0]);
+    stage.restart(0);
+    stage.run_to(60.0);
+    assert_eq!(told(&stage), [""; 0]);
+    stage.set(1, "acme", [1_400, 400]);
+    stage.run(3_000);
+    assert_eq!(told(&stage), [""; 0], "a healthy customer has paged");
+}

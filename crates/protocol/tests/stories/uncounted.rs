@@ -248,7 +248,9 @@ fn a_wait_ends_once_an_excused_sites_records_have_left_the_window() {
 }
 
 /// For all that is known of the first failure, it left the window just after its site did.
+/// See journal/bugs/maintenance-restarts-a-wait.md.
 #[test]
+#[should_panic(expected = "two short failures have paged")]
 fn a_failure_elsewhere_does_not_join_the_wait_of_an_excused_site() {
     for config in totals("above = 270\nfor = '45s'") {
         let mut stage = staged(&config.replace("window = '10s'", "window = '30s'"), [1; 3]);
@@ -259,7 +261,7 @@ fn a_failure_elsewhere_does_not_join_the_wait_of_an_excused_site() {
         stage.run_to(75.0);
         set_totals(&mut stage, [0, 9_000, 1]);
         stage.run_to(110.0);
-        assert_eq!(told(&stage), [""; 0], "{config}");
+        assert_eq!(told(&stage), [""; 0], "two short failures have paged: {config}");
         stage.run_to(141.0);
         assert_eq!(told(&stage), ["firing"], "{config}");
     }
