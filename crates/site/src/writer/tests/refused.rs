@@ -109,6 +109,22 @@ fn a_backlog_leaves_each_rule_the_gap_that_was_too_old_for_that_rule() {
 }
 
 #[test]
+#[should_panic(expected = "the long rule has the short one's gap")]
+fn a_restart_gives_no_rule_the_gap_of_a_backlog_that_it_has_counted() {
+    let rule = |name, window| format!("{{ name = '{name}', value = 'count()[{window}]', above = 1 }}");
+    let mut site = Site::new(&format!("rule = [{}, {}]", rule("a", "10m"), rule("b", "10s")));
+    for pause_ms in [1_000, 45_000] {
+        site.pass(pause_ms);
+        let tick = lock(&site.writer.shared.core).now().tick();
+        lock(&site.writer.shared.intake).hear_caught_up(tick, heartbeat(), &site.writer.rules);
+    }
+    let saved = lock(&site.writer.shared.intake).gaps_to_save(&site.writer.rules);
+    lock(&site.writer.shared.intake).gaps = saved;
+    site.pass(100);
+    assert_eq!(site.gaps().1, 0, "the long rule has the short one's gap");
+}
+
+#[test]
 fn a_site_that_wakes_lacks_a_sources_input_and_does_not_take_it_for_down() {
     let mut site = Site::new(ERRORS);
     site.pass(1000);
