@@ -22,3 +22,42 @@ and 905 s at `8f27b89c`. The runner now starts it first, and gives it 25 minutes
 | `crowds_that_wait_for_no_turn_delay_no_alert…` | By reading: a status waited for many pipelined requests of each of 400 connections | Pipelined requests take turns. `a_crowd_that_pipelines_its_requests_holds_up_no_client_that_asks_one_at_a_time` counts them |
 | `epochs_rise_though_a_lone_coordinator…`, and its twins on etcd | The test wiped the store while its clients were still fetching a cut | It waits for those cuts |
 | `a_day_with_a_gradual_storm…` | Not traced. It failed once on a starved machine, and did not fail here | None |
+
+## After CI had refused `eda14fda`
+
+Running many copies of one test at once showed more than running the suite again. Two of the failures were the product's.
+
+| Test | How often | Cause | Change |
+|---|---|---|---|
+| `the_safe_of_a_forgotten_key_matches…` | 30 of 160 | [A start wiped the history of silent keys](bugs/restart-forgets-when-keys-were-forgotten.md) | The product. 0 of 200 since |
+| `a_short_incident_pages_although_the_first_alertmanager…` | 20 of 21 on starved cores | [A page was lost](bugs/standby-alertmanager-vouches-for-a-page-it-was-silent-on.md) | The product. 0 of 24 since |
+| `epochs_rise_though_all_of_etcd…` | 1 of 50 | By reading: after one client had seen FIRING, a slow answer brought another the SAFE before it, which the test took for the recovery | `Trial::sight` passes over a status that was replaced before the call. The checker still judges that answer |
+| `a_renewal_brings_a_new_certificate…` | Once | The node read its directory between the new token and the new certificate | The test waits for both |
+
+A second person read the last two changes, and found the tests as strict as before.
+
+**The seven tests that used to fail** were run on seven cores that they shared with builds and other tests, while the machine's load was 150 to 590 on 32 cores. No limit changed, and there was no retry.
+
+| Test | Passed at `eda14fda` | Passed at `2c7b230d` |
+|---|---|---|
+| The three tests of the pager in a storm | 50 of 50 each | 50 of 50 each |
+| `epochs_rise_though_a_lone_coordinator…` | 49 of 50. The machine's disk was full in one | 50 of 50 |
+| `epochs_rise_though_all_of_etcd…` | 49 of 50, as above | 50 of 50 |
+| `crowds_that_wait_for_no_turn_delay_no_alert…` | 49 of 50 | 14 of 16, and then stopped. The alert took up to 4.5 s |
+| `a_day_with_a_gradual_storm…` | 9 of 24, and then 44 of 50 with a larger share of those cores | 1 of 25 at the highest load, and then stopped |
+
+So **the last two have not passed 50 times in a row: they fail when starved.** The last has under a second to spare, since the storm's end is held back for 2 s of its 3. In those runs one listing by Alertmanager took up to 2 s.
+Neither failed in 13 runs of the real-process tests on all 32 cores, at twice CI's parallelism and a load of 90 to 280.
+
+**Others that failed only on starved cores** were left as they are. That is from their logs, and none was traced further.
+
+- `charts_and_edits_survive…` takes a 503 for a failure, and gives a new coordinator 1 s to load 85 notes in turn. With 20 copies at once it failed 58 times in 60.
+- `a_reference_that_reaches_only_half…` found no reference in the first order in 5 of 43 runs. In the three that were timed, that order came about a second late.
+- `both_leaders_freezing…70_ms_apart` and `by_default_alertmanager_is_told_at_once…` were each late once.
+- `checks/promises.py --short` failed once in 16 runs. No replica answered for 8.5 s after a cut healed, while etcd took up to 0.3 s for each read. Nothing was wrong. The failure beside an old disk did not come again.
+
+**What did not fail.** The other 2,517 runs of single real-process tests, 996 of the pager's delivery tests, and 9 of `checks/week.py --seconds 100`. Nor did 11,000 runs of the property tests, though the slowest got only a few.
+At `743f46d5`, the four properties of incidents passed 15, 63, 67 and 67 times. They draw new cases in each run, so a rarer failure is still possible.
+
+**The real-process test of one paused site of 800 stays ignored.** It holds 800 processes of a debug build to 3 s, and tests of four sites already miss that when they are starved. No idle machine was free to show that it cannot fail by chance.
+Its twin with eight sites, and the simulated one with 800, run in CI.
