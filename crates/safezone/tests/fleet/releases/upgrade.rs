@@ -114,6 +114,13 @@ async fn a_running_fleet_is_upgraded_with_no_record_change_or_page_lost() {
     .await;
 }
 
+/// The runbook tells an upgraded node by its version.
+#[test]
+fn the_version_is_not_that_of_the_last_release() {
+    let version = |program: &str| Command::new(program).arg("--version").output().unwrap().stdout;
+    assert_ne!(version(BINARY), version(&release("ff81bee6")));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fleet_of_the_last_release_is_upgraded_one_node_at_a_time() {
     loses_nothing("ff81bee6", async |cluster| {
