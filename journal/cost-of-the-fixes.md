@@ -67,3 +67,29 @@ The tables above were not measured again. These are the costs of the later fixes
 | [Repeated resolutions](bugs/takeovers-repeat-resolution.md) | One more note in the store for each Alertmanager that has restarted |
 
 No wire version is new. [The changelog](../CHANGELOG.md) lists the new fields in the store and in `tail`'s state.
+
+## All fixes since ff81bee6
+
+ff81bee6 and eda14fda took turns on 32 AMD EPYC cores that ran nothing else. Each bug's own file has the cost of the fixes that came after eda14fda.
+
+**Simulated traffic at 800 sites is the same, to the digits shown.** These are one run each of the commands and seeds in [performance.md](../docs/performance.md). No promise broke. None of them has a fault, a total or a table, which is where the fixes send more.
+
+| Case | Messages | Bytes | The coordinators' cores |
+|---|--:|--:|--:|
+| `calm-entropy`, `calm-correlation` | 0.116, 0.116 | 15.9, 15.7 | |
+| `waves-entropy`, `waves-correlation` | 0.246, 0.212 | 48.6, 35.4 | |
+| `hover-entropy`, `hover-correlation` | 0.674, 0.674 | 117.5, 101.1 | |
+| 10,000 customers, with `for` and without | 0.198, 0.860 | 46.5, 161.3 | |
+| 100,000 customers, with `for` | 0.296 | 146 | 0.072 → 0.069 |
+| … without | 2.052 | 554 | 0.232 → 0.223 |
+
+**On real processes, no cost stands out from the spread.** The outside review's `at_size` rig ran 800 sites and 100,000 customers under five rules, three times each. These are the ranges.
+
+| Phase | Messages | Bytes | The coordinators' cores |
+|---|--:|--:|--:|
+| Hovering | 2.58–2.71 → 2.55–2.60 | 1,125–1,181 → 1,124–1,192 | 1.10–1.19 → 1.16–1.25 |
+| Leaders lost in a resync | 2.99–3.47 → 2.93–2.98 | 1,028–1,064 → 995–1,021 | 1.72–2.47 → 1.40–2.46 |
+| A paused site | 2.60–2.91 → 2.78–2.94 | 816–851 → 825–843 | 1.30–1.82 → 1.44–1.86 |
+| A storm | 2.40–2.75 → 2.41–2.47 | 976–1,027 → 959–1,007 | 1.51–1.52 → 1.49–1.58 |
+
+A whole run, with its rig, took 1,969 to 2,054 s of processor time before, and 1,909 to 2,168 s after.
