@@ -605,6 +605,23 @@ fn a_failing_customer_does_not_page_again_after_a_moment_with_no_records_at_hand
 }
 
 #[test]
+#[should_panic(expected = "the page has ended in its failure")]
+fn a_customer_with_just_enough_records_stays_paged_when_a_site_leaves_with_its_newest() {
+    let config = format!("{KEYED_CONFIG}value = 'mean(status >= 500)'\nabove = 0.3\nmin_records = 10");
+    let mut stage = staged(&config, [0; 3]);
+    for (site, records) in [0, 10, 0].into_iter().enumerate() {
+        stage.set(site, "acme", [records; 2]);
+    }
+    stage.run_to(50.0);
+    assert_eq!(told(&stage), ["firing"]);
+    stage.set(0, "acme", [1; 2]);
+    stage.stop(0);
+    stage.set(1, "acme", [9; 2]);
+    stage.run(8_000);
+    assert_eq!(told(&stage), ["firing"], "the page has ended in its failure");
+}
+
+#[test]
 fn a_customer_whose_only_site_dies_pages() {
     for (wait, takes_over) in
         ["", "for = '5s'", "for = '10s'"].into_iter().flat_map(|it| [(it, false), (it, true)])
