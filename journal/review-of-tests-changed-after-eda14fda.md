@@ -13,7 +13,7 @@ No existing plan has another seed or workload, fewer timings or a new mark, and 
 | `findings.rs` remembered that an alert had fired with no page through a redefinition, and not only through a rollback | A skipped `for` after the next blind spell | Mended |
 | The story of a relabelled last site confirms the label, and had lost its mark | `sites restore` still keeps such a page open | The old story is an expected failure again |
 | `import/tests/drawn.rs` sent a third of its seeds only through recording rules | A mistake in those seeds' plain alerts | A mend that checks both forms was read, and is stricter |
-| The simulator's site keeps its newest saved limits when it returns on an old disk | A restored row that such a site could not really dispute | **Open.** `swap_disk` should drop them. The simulator and the stories also save them at once, and a real site within 2 s |
+| The simulator's site keeps its newest saved limits when it returns on an old disk | A restored row that such a site could not really dispute | Mended: `swap_disk` drops them. The simulator and the stories still save them at once, and a real site within 2 s |
 
 ## Changed, and rightly so
 

@@ -282,6 +282,7 @@ impl SiteHost {
             Disk::Intact => Vec::new(),
             Disk::Empty => std::mem::replace(&mut self.log, Log::new(outside)).entries,
             Disk::Old(age_ms) => {
+                self.log.limits = Arc::default();
                 self.log.sealed = Tick::at(outside.agenda.now_ms - age_ms);
                 self.log.lost_through = self.log.lost_through.filter(|tick| *tick <= self.log.sealed);
                 self.log.unheard_start.take_if(|start| start.tick > self.log.sealed);
