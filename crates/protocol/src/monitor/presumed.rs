@@ -17,7 +17,7 @@ use crate::timing::{ABSENCE_TICKS, PROMISE_MS};
 use crate::{Caveat, Gap, GapKind, Gaps, SiteId, TICK_MS, Tick, Uncovered};
 
 /// Until sums cover [`ABSENCE_TICKS`], the rest of their window may hold this many times what they suggest.
-pub(super) const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
+const UNKNOWN_TIMES: f64 = (1 << 20) as f64;
 
 /// The sites at hand show how a total has fallen only if they had this part of it. A few may fall for reasons of their own.
 const TELLING_PART: f64 = 0.5;

@@ -1,7 +1,7 @@
 //! Input that no status counts, and that a page must allow for: see [`super::alert::Uncounted`].
 
 use super::alert::{Level, Sides, Uncounted};
-use super::presumed::{Absences, Lack, UNKNOWN_TIMES, parts_kept};
+use super::presumed::{Absences, Lack, parts_kept};
 use super::reading::Reading;
 use super::stand_ins::{StandIn, add_scaled, has_a_past, part_before};
 use crate::store::AlertState;
@@ -88,9 +88,7 @@ impl Reading<'_> {
     /// records can take a low total across, or a comparison with the past. They leave a share as it is.
     fn with_records_not_taken(&self) -> Option<Vec<i128>> {
         let (rule, is_low) = (self.rule(), self.absences.fires_on_silence);
-        (!rule.condition.statistic.is_per_record()
-            && (is_low || has_a_past(rule) || self.compares_windows()))
-        .then_some(())?;
+        (!rule.condition.statistic.is_per_record() && (is_low || has_a_past(rule))).then_some(())?;
         let refusing = self.absences.sites.iter().filter_map(|it| match &it.lack {
             Lack::Gaps(gaps) => self.not_taken(it.site, gaps, it.stand_in?).map(|sums| (it.site, sums)),
             Lack::Missing(_) => {
@@ -123,24 +121,6 @@ impl Reading<'_> {
             .zip(&filled)
             .all(|(lost, all)| lost.unsigned_abs() <= all.unsigned_abs() / 2)
             .then_some(filled)
-    }
-
-    /// Whether more of the same records in one of its windows, and not in the others, would take it back.
-    fn compares_windows(&self) -> bool {
-        let (rule, windows) = (self.rule(), &self.rule().windows);
-        let is_back_with_more = |window: &safezone_rules::Window| {
-            let is_empty = windows.iter().zip(self.sums).all(|(it, sum)| it != window || *sum == 0);
-            let some = Vec::from_iter(self.sums.iter().map(|sum| if is_empty { 1 } else { *sum }));
-            let mut sums = self.sums.to_vec();
-            add_scaled(
-                rule,
-                &mut sums,
-                &some,
-                windows.iter().map(|it| if it == window { UNKNOWN_TIMES } else { 0.0 }),
-            );
-            self.level(&sums) != Some(Level::Across)
-        };
-        windows.iter().any(|it| *it != windows[0]) && windows.iter().any(is_back_with_more)
     }
 
     /// For each sum, the part of it that the other sites have kept since these last took all their records. What these have

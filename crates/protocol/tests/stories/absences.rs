@@ -559,6 +559,21 @@ fn a_customer_pages_once_its_only_site_has_been_away_on_maintenance_for_two_minu
     assert_eq!(told(&stage), ["firing"], "the customer has not paged");
 }
 
+/// See journal/bugs/maintenance-parts-a-status-from-its-page.md.
+#[test]
+#[should_panic(expected = "the customer has not paged")]
+fn a_customer_pages_whose_one_site_dies_while_its_other_is_on_maintenance() {
+    let mut stage = with_a_customer_of_one_site("");
+    stage.set(1, "acme", [1_000, 100]);
+    stage.run_to(70.0);
+    let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites[1].maintenance = Some(leave));
+    stage.run(1_000);
+    (0..2).for_each(|site| stage.stop(site));
+    stage.run_to(270.0);
+    assert_eq!(told(&stage), ["firing"], "the customer has not paged");
+}
+
 #[test]
 fn a_customer_pages_whose_site_crashes_again_and_again_before_it_dies() {
     for offset_ms in (0..10_000).step_by(2_000) {

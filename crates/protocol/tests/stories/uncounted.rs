@@ -513,20 +513,10 @@ fn assert_no_share_pages_at_a_return(empty_ms: u64) {
     }
 }
 
-#[test]
-fn a_gap_takes_no_short_window_above_a_long_one_and_a_surge_still_pages() {
-    assert_a_surge_pages_after_a_gap(400);
-}
-
 /// See journal/bugs/gap-pages-a-comparison-of-windows.md.
 #[test]
-#[should_panic(expected = "the surge has not paged")]
-fn a_surge_that_a_gap_could_explain_pages_by_its_deadline() {
-    assert_a_surge_pages_after_a_gap(170);
-}
-
-/// Each site has had 100 records in 10 s, and comes to have so many.
-fn assert_a_surge_pages_after_a_gap(surge: i128) {
+#[should_panic(expected = "the gap has paged")]
+fn a_gap_takes_no_short_window_above_a_long_one() {
     let config = "[[rule]]\nname = 'r'\nvalue = 'rate()[10s] / rate()'\nwindow = '1m'\nabove = 1.8";
     let mut stage = Stage::with_config(1, config);
     let windows = stage.rules().rules()[0].windows.clone();
@@ -542,10 +532,7 @@ fn assert_a_surge_pages_after_a_gap(surge: i128) {
     set(&mut stage, 100, 250);
     stage.run_to(85.0);
     assert!(matches!(status(&stage), Status::Firing(_)));
-    assert_eq!(told(&stage), [""; 0]);
-    set(&mut stage, surge, surge + 150);
-    stage.run(3_000);
-    assert_eq!(told(&stage), ["firing"], "the surge has not paged");
+    assert_eq!(told(&stage), [""; 0], "the gap has paged");
 }
 
 /// See journal/bugs/maintenance-parts-a-status-from-its-page.md.
@@ -607,4 +594,22 @@ fn a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later() {
     set(&mut stage, 2_000, 700);
     stage.run(3_000);
     assert_eq!(told(&stage), [""; 0], "the gap has paged");
+}
+
+/// One small source of site 0 is down, and then all of its traffic truly stops.
+/// See journal/bugs/gap-pages-a-comparison-of-windows.md.
+#[test]
+#[should_panic(expected = "the fall has not paged")]
+fn a_fall_against_the_past_pages_although_a_source_of_its_site_is_down() {
+    let (mut stage, set) = with_a_past("below = 0.75");
+    stage.windows = [[1_100; 2]; 3];
+    set(&mut stage, 1_800, 1_800);
+    stage.run_to(30.0);
+    stage.changes.clear();
+    refuse(&mut stage, Caveat::SourceDown);
+    stage.run_to(50.0);
+    set(&mut stage, 0, 1_800);
+    stage.run_to(70.0);
+    assert!(matches!(status(&stage), Status::Firing(_)));
+    assert_eq!(told(&stage), ["firing"], "the fall has not paged");
 }
