@@ -34,7 +34,7 @@ Running many copies of one test at once showed more than running the suite again
 | `epochs_rise_though_all_of_etcd…` | 1 of 50 | By reading: after one client had seen FIRING, a slow answer brought another the SAFE before it, which the test took for the recovery | `Trial::sight` passes over a status that was replaced before the call. The checker still judges that answer |
 | `a_renewal_brings_a_new_certificate…` | Once | The node read its directory between the new token and the new certificate | The test waits for both |
 
-A second person read the last two changes, and found the tests as strict as before.
+A model that had not written the last two changes read them, and found the tests as strict as before.
 
 **The seven tests that used to fail** were run on seven cores that they shared with builds and other tests, while the machine's load was 150 to 590 on 32 cores. No limit changed, and there was no retry.
 

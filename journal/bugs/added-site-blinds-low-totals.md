@@ -1,6 +1,6 @@
 # A site that is added blinds low totals
 
-**Fixed.** A tester of the core's fixes found it, with the script `added_site_blinds_low_totals`. It came with 525ecaec.
+**Partly fixed.** A tester of the core's fixes found it, with the script `added_site_blinds_low_totals`. It came with 525ecaec.
 
 **How it showed.** For two minutes after `sites add`, no total that fires `below` paged.
 

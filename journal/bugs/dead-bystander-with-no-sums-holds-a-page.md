@@ -1,6 +1,6 @@
 # A dead bystander with no sums holds a page
 
-**Fixed.** It is what remained of [`healthy_site_that_dies_in_an_incident_holds_it_for_good`](healthy-site-that-dies-in-an-incident-holds-it-for-good.md), which a tester of pages found.
+**Partly fixed.** It is what remained of [`healthy_site_that_dies_in_an_incident_holds_it_for_good`](healthy-site-that-dies-in-an-incident-holds-it-for-good.md), which a tester of pages found.
 
 **How it showed.** A healthy site died in an incident, the window was edited, and the page of a total stayed open.
 

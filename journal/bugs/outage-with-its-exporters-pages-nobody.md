@@ -1,6 +1,6 @@
 # An outage that takes its exporters along pages nobody
 
-**Fixed.** A tester of the core's fixes found it, with the script `outage_with_its_exporters_pages_nobody`. It came with 525ecaec.
+**Partly fixed.** A tester of the core's fixes found it, with the script `outage_with_its_exporters_pages_nobody`. It came with 525ecaec.
 
 **How it showed.** A service crashed at every site for a minute. Its low total fired, and had no page.
 

@@ -1,6 +1,6 @@
 # A restart withholds the page of a real fall
 
-**Fixed.** A tester of the core's fixes found it, with the script `restart_withholds_a_real_fall`. It came with 525ecaec.
+**Partly fixed.** A tester of the core's fixes found it, with the script `restart_withholds_a_real_fall`. It came with 525ecaec.
 
 **How it showed.** After three restarts that lost nothing, an outage paged 49 s late.
 

@@ -1,6 +1,6 @@
 # `scrape` silently dropped a first count as another collector recovered
 
-**Limit.** Found by a tester of the connectors, as the case `unrelated` of `leads`.
+**Partly fixed.** Found by a tester of the connectors, as the case `unrelated` of `leads`.
 
 **How it showed.** A counter first appeared at 50 in the reading in which an unrelated failure ended. The rule stayed SAFE.
 

@@ -1,6 +1,6 @@
 # A silent key waits two minutes for a missing site that has many keys
 
-**Limit.** It is one by choice: a filter of each site's keys would end it for the keys that the missing site never had, at 80 MB for the target's fleet. [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow it, and `checks/groups.py` does not.
+**Open.** A filter of each site's keys would end it for the keys that the missing site never had, at 80 MB for the target's fleet. [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow it, and `checks/groups.py` does not.
 
 **How it shows.** In `checks/groups.py --seed 7311` at `bdcaadf5`, a customer fell silent 17 s after a site was killed. It had no partial finding and no page until that site was back.
 In a fleet where some site has always just left, every silent key is that late, and a shorter silence pages nobody.

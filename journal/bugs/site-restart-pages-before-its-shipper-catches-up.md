@@ -1,6 +1,6 @@
 # A restart pages before the shipper has caught up
 
-**Fixed.** The outside review of ff81bee6 found it, with the script `site_restart_pages_before_its_shipper_catches_up`.
+**Partly fixed.** The outside review of ff81bee6 found it, with the script `site_restart_pages_before_its_shipper_catches_up`.
 
 **How it showed.** The moment a site was back, a low total paged and a live page resolved. Both were undone within two seconds.
 

@@ -1,6 +1,6 @@
 # A stopped `scrape` paged for a drop in traffic
 
-**Fixed.** The outside review of ff81bee6 found it, with the script `stopped_scrape_raises_a_page`.
+**Partly fixed.** The outside review of ff81bee6 found it, with the script `stopped_scrape_raises_a_page`.
 
 **How it showed.** One of three scrapers was stopped for ten seconds, and a `below` total paged after eight. A full disk, late records and a lacking field did the same.
 

@@ -1,6 +1,6 @@
 # A takeover during a restart pages falsely
 
-**Fixed.** The outside review of ff81bee6 found it, with the script `takeover_during_a_site_restart_pages_falsely`.
+**Partly fixed.** The outside review of ff81bee6 found it, with the script `takeover_during_a_site_restart_pages_falsely`.
 
 **How it showed.** A healthy large site was stopped, the leader changed, and the new one paged for a rate of 2% under a limit of 5%.
 
