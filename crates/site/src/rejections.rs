@@ -8,7 +8,7 @@ use safezone_protocol::timing::LATE_SPAN_TICKS;
 use safezone_protocol::{Caveat, Gap, RecentInput, TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::window::{LASTING_TICKS, RECOVERED_PERCENT, outlasts, rivals};
+use crate::window::{LASTING_TICKS, RECOVERED_PERCENT, rivals};
 
 /// Fewer rejected records than this are strays.
 const MIN_RECORDS: u64 = 30;
@@ -89,11 +89,7 @@ impl Rejections {
     /// The gap of a site that is rejecting most of its records. It begins with the first such tick, although it does not grow
     /// yet, since a window would otherwise drain and resolve its page before the site is known to be blind.
     pub fn gap(&self) -> Option<Gap> {
-        let good = self.latest.iter().filter(|(_, accepted, rejected)| accepted >= rejected).map(|it| it.0);
-        let is_no_stray = |run: &Spell| {
-            run.rivals(self.latest.iter().map(|it| it.1).sum()) || outlasts(run.from, run.through, good)
-        };
-        let run = self.remembered.run.filter(is_no_stray);
+        let run = self.remembered.run.filter(|run| run.rivals(self.latest.iter().map(|it| it.1).sum()));
         Some(self.remembered.spell.or(run)?.gap(self.is_blind()))
     }
 
@@ -151,12 +147,17 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "they pass for strays")]
     fn few_rejected_records_are_a_gap_once_the_good_input_has_stopped() {
         let mut rejections = Rejections::default();
         for tick in 0..=210_u64 {
             let counts = [100 * (tick + 1).min(200), 10 * (tick + 1).saturating_sub(200), 0, 0];
             rejections.update(Tick(tick), counts, &mut RecentInput::default());
         }
-        assert_eq!(rejections.gap().map(|gap| (gap.from.0, gap.through.0)), Some((200, 210)));
+        assert_eq!(
+            rejections.gap().map(|gap| (gap.from.0, gap.through.0)),
+            Some((200, 210)),
+            "they pass for strays"
+        );
     }
 }

@@ -22,8 +22,9 @@ struct Metric {
     /// Whether it is off the page for want of anything to count. Many exporters print a metric only once it has counted
     /// since they started, or drop one that is idle.
     is_idle: bool,
-    /// How many failures the last page that had it told of.
+    /// How many failures the last page that had it told of, and whether one was of the whole exporter.
     failures: usize,
+    was_down: bool,
     /// Whether it was only declared when it was last read, with no series.
     is_blank: bool,
     has_had_series: bool,
@@ -34,6 +35,11 @@ fn count_of(readings: &Readings) -> f64 {
 }
 
 impl Metric {
+    /// Whether a page tells of a failure that the last one which had this metric did not.
+    fn is_new_failure(&self, failures: usize, is_down: bool) -> bool {
+        failures > self.failures || is_down && !self.was_down
+    }
+
     /// Gives how much it has gained.
     fn update(
         &mut self,
@@ -96,8 +102,10 @@ impl Metrics {
                 has_restarted || metric.pause > metric.longest_pause.unwrap_or_default().min(IDLE);
             if let Some(readings) = page.remove(name) {
                 gained = gained.saturating_add(metric.update(now, readings, names_all, &mut send));
-                metric.failures = failures;
-            } else if !is_empty && (metric.is_idle || may_be_idle && failures <= metric.failures) {
+                (metric.failures, metric.was_down) = (failures, is_down);
+            } else if !is_empty
+                && (metric.is_idle || may_be_idle && !metric.is_new_failure(failures, is_down))
+            {
                 (metric.read, metric.is_idle) = (now, true);
             }
         }
@@ -124,6 +132,7 @@ impl Metrics {
                 longest_pause: None,
                 is_idle: false,
                 failures,
+                was_down: is_down,
                 is_blank,
                 has_had_series: !is_blank,
             };
@@ -143,7 +152,8 @@ impl Metrics {
     ) {
         let is_bare = page.values().all(Readings::is_empty);
         let is_hidden = |it: &Metric| {
-            failures > it.failures && (!it.is_blank || is_down && (it.has_had_series || is_bare))
+            it.is_new_failure(failures, is_down)
+                && (!it.is_blank || is_down && (it.has_had_series || is_bare))
         };
         page.retain(|name, it| !it.is_empty() || !self.known.get(name).is_some_and(is_hidden));
         let most_that_is_new = if self.has_been_up { LONG_PAST } else { 0.0 };

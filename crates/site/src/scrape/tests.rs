@@ -359,3 +359,28 @@ fn a_scraper_that_starts_while_the_collector_of_its_metric_fails_is_down() {
     let hidden = "node_scrape_collector_success{collector=\"r\"} 0\n# TYPE r counter";
     assert!(!play("r", &[hidden])[0].0, "it passes for a calm");
 }
+
+#[test]
+fn the_failure_of_a_whole_exporter_is_new_although_a_collector_had_always_failed() {
+    for beside in ["", "r 1"] {
+        let (well, down) =
+            ("nginx_up 1\nnginx_collector_success{collector=\"a\"} 0\ne 5", "nginx_up 0\n# TYPE e counter");
+        let pages = [well, well, down, down, well].map(|page| format!("{page}\n{beside}"));
+        let played = play("e r", &pages.each_ref().map(String::as_str));
+        assert_eq!(
+            Vec::from_iter(played.iter().map(|it| it.0)),
+            [true, true, false, false, true],
+            "{pages:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the source is down")]
+fn an_unrelated_gauge_of_health_hides_no_metric_that_has_yet_to_count() {
+    let pages =
+        ["app_up 1\nreplica_up 1\nok 1\n# TYPE e counter", "app_up 1\nreplica_up 0\nok 2\n# TYPE e counter"];
+    let played = play("e", &pages);
+    assert!(played[0].0);
+    assert!(played[1].0, "the source is down");
+}

@@ -23,14 +23,6 @@ pub(crate) fn rivals(bad: u64, run_ticks: u64, good: u64) -> bool {
     bad.saturating_mul(2 * LATE_SPAN_TICKS) >= good.saturating_mul(run_ticks.max(LASTING_TICKS))
 }
 
-/// Whether a run of bad ticks has lasted twice as long as any pause between the good ticks of its last 10 s, oldest first. The
-/// good input has then stopped, so the run is all that there is, however small.
-pub(crate) fn outlasts(from: Tick, through: Tick, good: impl Iterator<Item = Tick>) -> bool {
-    let widen = |(longest, older): (u64, u64), age: u64| (longest.max(older.saturating_sub(age)), age);
-    let (longest_pause, _) = good.map(|tick| through.since(tick)).fold((0, LATE_SPAN_TICKS), widen);
-    through.since(from) >= LASTING_TICKS.max(2 * longest_pause)
-}
-
 /// How many records some batches held.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Offered {
@@ -159,10 +151,7 @@ impl Lateness {
     /// would drain, and resolve its page, before most of 10 s are.
     pub fn gaps(&self) -> impl Iterator<Item = Gap> {
         let growing = self.spell.clone().map(|(gap, _)| Gap { is_growing: true, ..gap });
-        let good = self.recent.iter().filter(|(_, it)| it.accepted > it.late).map(|(tick, _)| *tick);
-        let only_input = gap_over(self.recent.iter().rev().take_while(is_mostly_late))
-            .filter(|run| outlasts(run.from, run.through, good));
-        let latest = || only_input.or_else(|| self.run(self.recent.iter().rev()));
+        let latest = || self.run(self.recent.iter().rev());
         self.ended.iter().cloned().chain(growing.or_else(latest))
     }
 }
@@ -257,14 +246,28 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "they pass for strays")]
     fn few_late_records_are_a_gap_once_the_good_input_has_stopped() {
-        assert_eq!(gaps_of_a_small_run(210), [(200, 210)]);
+        assert_eq!(gaps_of_a_small_run(210), [(200, 210)], "they pass for strays");
     }
 
     #[test]
     #[should_panic(expected = "they are forgotten")]
     fn few_late_records_stay_a_gap_when_the_good_input_returns() {
         assert_eq!(gaps_of_a_small_run(250), [(200, 239)], "they are forgotten");
+    }
+
+    /// A gap would put off the page of a total that falls.
+    #[test]
+    fn late_strays_are_no_gap_in_the_first_seconds_of_an_outage() {
+        let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()', above = 1 }]").unwrap();
+        let mut lateness = Lateness::default();
+        for tick in (0..280).step_by(5) {
+            let offered = Offered { accepted: if tick < 200 { 500 } else { 0 }, late: 1 };
+            lateness.push(Tick(tick), offered, &rules);
+            lateness.seal(Tick(tick), &rules);
+            assert_eq!(lateness.gaps().count(), 0, "at {tick}");
+        }
     }
 
     #[test]

@@ -24,7 +24,7 @@ const FILE_TIME_LAG: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     /// The log's time of modification when it was last looked at. A file that is older was not the log after that.
-    pub(super) looked: SystemTime,
+    pub looked: SystemTime,
     /// Oldest first, so the last is the log's.
     pub cursors: Vec<Cursor>,
     /// Of files that are done with.

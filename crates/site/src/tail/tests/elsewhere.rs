@@ -213,3 +213,19 @@ fn an_empty_log_that_has_been_emptied_again_during_a_stop_is_a_loss() {
 fn an_empty_log_that_has_been_emptied_and_written_to_during_a_stop_is_a_loss() {
     assert!(is_loss_after_a_distant_copytruncate(&numbered(100..200)), "the lines are lost in silence");
 }
+
+#[test]
+fn an_empty_log_that_was_emptied_again_while_it_was_watched_is_no_loss_after_a_restart() {
+    let (mut bench, _) = Bench::having_sent("");
+    let mut follower = bench.start();
+    bench.drain(&mut follower);
+    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(1);
+    fs::File::open(bench.path("log")).unwrap().set_modified(later).unwrap();
+    bench.drain(&mut follower);
+    // A stall of this test would pass for a stop.
+    follower.forget_loss();
+    follower.save().unwrap();
+    let mut follower = bench.start();
+    bench.drain(&mut follower);
+    assert_eq!(follower.lost_since(), None);
+}

@@ -52,6 +52,35 @@ fn stray_lines_between_the_batches_of_a_good_shipper_are_no_gap() {
     }
 }
 
+/// A gap would put off the page of a total that falls.
+#[test]
+fn stray_lines_are_no_gap_in_the_first_seconds_of_an_outage() {
+    let mut site = Site::new(MEAN_OF_X);
+    run(&mut site, 20, 1_000, 2);
+    let sealed = run(&mut site, 8, 0, 2);
+    assert!(sealed.gaps.iter().all(|(_, gaps)| gaps.is_empty()), "{:?}", sealed.gaps);
+}
+
+#[test]
+#[should_panic(expected = "a gap puts off the page")]
+fn stray_lines_are_no_gap_later_in_an_outage() {
+    let mut site = Site::new(MEAN_OF_X);
+    run(&mut site, 20, 1_000, 2);
+    let sealed = run(&mut site, 24, 0, 2);
+    assert!(sealed.gaps.iter().all(|(_, gaps)| gaps.is_empty()), "a gap puts off the page");
+}
+
+#[test]
+#[should_panic(expected = "the strays are a gap")]
+fn stray_lines_beside_a_shipper_that_sends_every_15_s_blind_no_site() {
+    let mut site = Site::new(MEAN_OF_X);
+    for _ in 0..6 {
+        run(&mut site, 1, 2_000, 2);
+        let sealed = run(&mut site, 14, 0, 2);
+        assert!(sealed.gaps.iter().all(|(_, gaps)| gaps.is_empty()), "the strays are a gap");
+    }
+}
+
 #[test]
 fn one_bad_batch_or_a_minority_of_bad_records_blinds_no_site() {
     let mut site = Site::new(MEAN_OF_X);
