@@ -11,8 +11,11 @@
 **What failed.** Filling the gap for any formula that more records in one window would take back mended the first case. It was undone, since it lost a true page (`dead-source-loses-a-two-window-fall`, by a tester of the fixes).
 A growing gap gives its site back all that it has lost, however small the dead source was. A comparison is across for only a window or an offset, so it is back before that guess runs out.
 
-**What is left.** The first and third cases. A comparison with an `offset` loses a true page in that same way, which ff81bee6 does not. Its filling is among the guarantees, and there was no time to test taking it out.
+**A regression, mended for a dead source.** A comparison with an `offset` lost a true page in that same way, which ff81bee6 does not. Now a down source's growing gap is filled only for a rule that fires on silence.
+A refusal, a source that was stopped with SIGTERM, and a gap that has ended are filled as before.
 
-**Tests.** `a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow`. These are expected to fail: `a_gap_takes_no_short_window_above_a_long_one`, `a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later` and `a_fall_against_the_past_pages_although_a_source_of_its_site_is_down`.
+**What is left.** The first and third cases. A true fall can still be lost at a site that is refusing records, or has a stopped source. Taking that filling out would bring back the second case.
 
-**Cost.** The second fix also withholds the page of a true fall at a site that is refusing records.
+**Tests.** `a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow` and `a_fall_against_the_past_pages_although_a_source_of_its_site_is_down`. These are expected to fail: `a_gap_takes_no_short_window_above_a_long_one`, `a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later` and `a_fall_against_the_past_pages_although_its_site_refuses_some_records`.
+
+**Cost.** A large source that dies pages as a fall against the past, although its service may be well. The leader cannot tell the two apart, and a lost page is worse.

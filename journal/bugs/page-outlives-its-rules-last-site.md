@@ -10,11 +10,13 @@
 So while the rule has an open incident, that edit is refused unless it has `--end-incidents`. The fleet's record keeps that word, and the incidents end at once.
 
 **What failed.** Ending them if the rule selects any retired site let [a mistyped label resolve pages](mistyped-label-resolves-pages-once-a-site-was-retired.md). Ending them after two minutes was considered: it is late for a right label, and wrong for a typo that nobody notices.
-At first the confirmation lasted until the next relabelling, so a much later edit that gave a rule the site's old labels resolved its pages. A tester of the fixes found that, with the script `old-end-incidents-lets-a-typo-resolve-pages`. It now lasts for a lease.
+At first the confirmation lasted until the next relabelling, so a much later edit that gave a rule the site's old labels resolved its pages. A tester of the fixes found that, with the script `old-end-incidents-lets-a-typo-resolve-pages`. A retirement had the same flaw, which ff81bee6 lacks.
+Letting the confirmation last for only a lease left the pages open if no coordinator led for that long (`end-incidents-is-lost-in-a-restart`, by a tester of the fixes).
+Now time voids neither a confirmation nor a retirement, and any edit from over a lease later voids both. The store does not date each rule's edits, so this goes by the edition in force. The lease lets a script apply rules just after it has retired a site.
 
-**Tests.** `a_label_that_was_once_confirmed_lets_no_later_edit_of_a_rule_resolve_its_page`, `a_page_ends_when_its_rules_last_site_is_retired`, `a_page_ends_when_its_rules_last_site_is_relabelled` and `a_label_takes_the_last_site_of_an_incident_only_if_that_is_meant_and_then_ends_it`.
+**Tests.** `a_retirement_lets_no_later_edit_of_a_rule_resolve_its_page`, `a_confirmed_label_ends_its_page_although_nobody_leads_for_a_lease_after_it`, `a_label_that_was_once_confirmed_lets_no_later_edit_of_a_rule_resolve_its_page`, `a_page_ends_when_its_rules_last_site_is_retired`, `a_page_ends_when_its_rules_last_site_is_relabelled` and `a_label_takes_the_last_site_of_an_incident_only_if_that_is_meant_and_then_ends_it`.
 
 **Cost.** A site that is added again while it still fails pages anew. A script that moves a rule's last site in an incident gets 400.
 
-**What is left.** `sites restore` is never refused, and keeps such pages open, as does an incident that opens while the edit is being stored. `a_page_ends_when_its_rules_last_site_is_relabelled_unconfirmed` is expected to fail. The same goes if no coordinator leads for a lease just after the label is stored.
-By reading, an edit that makes a rule select only the sites that were retired last still ends its incidents.
+**What is left.** `sites restore` is never refused, and keeps such pages open, as does an incident that opens while the edit is being stored. `a_page_ends_when_its_rules_last_site_is_relabelled_unconfirmed` is expected to fail.
+By reading, a mistake in a rule's `sites` still ends its incidents if it selects only the sites that were retired or relabelled under a lease before. Pages also stay open if a new leader stores an edit before it has stored their endings.

@@ -55,7 +55,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         if scope.members.is_empty()
             && scope.site_ahead().is_none()
-            && scope.is_retired(self.rule(), ended, self.subject.lease_ms)
+            && scope.is_retired(self.rule(), self.subject.lease_ms)
         {
             self.keys.change_all(|_, watch| watch.alert.end(ended, &Uncounted::default()));
         }

@@ -6,7 +6,7 @@ use super::reading::Reading;
 use super::stand_ins::{StandIn, add_scaled, has_a_past, part_before};
 use crate::store::AlertState;
 use crate::timing::ABSENCE_TICKS;
-use crate::{Caveat, GapKind, Gaps, SiteId};
+use crate::{Caveat, Gap, GapKind, Gaps, SiteId};
 
 impl Reading<'_> {
     /// `with_excused` also has the sites that have only just left on maintenance, if there are any. `paged` is the state of
@@ -90,7 +90,12 @@ impl Reading<'_> {
         let (rule, is_low) = (self.rule(), self.absences.fires_on_silence);
         (!rule.condition.statistic.is_per_record() && (is_low || has_a_past(rule))).then_some(())?;
         let refusing = self.absences.sites.iter().filter_map(|it| match &it.lack {
-            Lack::Gaps(gaps) => self.not_taken(it.site, gaps, it.stand_in?).map(|sums| (it.site, sums)),
+            Lack::Gaps(gaps) => {
+                // A comparison is across for only an offset, so a guess for a dead source would outlast a true fall.
+                let gaps =
+                    Gaps::from_iter(gaps.iter().filter(|gap| is_low || !is_of_a_dead_source(gap)).cloned());
+                self.not_taken(it.site, &gaps, it.stand_in?).map(|sums| (it.site, sums))
+            }
             Lack::Missing(_) => {
                 let word = &it.stand_in.filter(|it| it.is_fresh_at(self.absences.tick))?.word;
                 Some((
@@ -110,7 +115,7 @@ impl Reading<'_> {
         // A source that is down may have died with its service. Most of a total is not made up on the word of such sources.
         let is_down = |site: &SiteId| {
             let Some(Lack::Gaps(gaps)) = self.absences.get(*site).map(|it| &it.lack) else { return false };
-            gaps.iter().any(|gap| gap.is_growing && gap.cause == Caveat::SourceDown)
+            gaps.iter().any(is_of_a_dead_source)
         };
         let had = by_site
             .keys()
@@ -155,4 +160,8 @@ impl Reading<'_> {
         }
         sums.iter().any(|sum| *sum != 0).then_some(sums)
     }
+}
+
+fn is_of_a_dead_source(gap: &Gap) -> bool {
+    gap.is_growing && gap.cause == Caveat::SourceDown
 }

@@ -1,5 +1,6 @@
 //! Input that cannot be seen neither opens nor ends a page.
 
+use safezone_protocol::coordinator::STEP_MS;
 use safezone_protocol::store::{Maintenance, Stored};
 use safezone_protocol::{Caveat, Gaps};
 
@@ -333,6 +334,49 @@ fn a_label_that_was_once_confirmed_lets_no_later_edit_of_a_rule_resolve_its_page
         stage.apply_rules(&config.replace("'us'", "'eu'"));
         stage.run(10_000);
         assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
+fn a_retirement_lets_no_later_edit_of_a_rule_resolve_its_page() {
+    for config in configs("sites = \"region == 'us'\"") {
+        let mut stage = Stage::with_config(1, &config);
+        for (site, region) in [(0, "eu"), (1, "us")] {
+            stage.run(3_000);
+            stage.edit_fleet(|fleet| _ = fleet.sites[site].labels.insert("region".into(), region.into()));
+        }
+        stage.run(3_000);
+        stage.edit_fleet(|fleet| fleet.sites[0].retired = true);
+        set_failing(&mut stage, 1, true);
+        stage.run(15_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        stage.apply_rules(&config.replace("'us'", "'eu'"));
+        stage.run(10_000);
+        assert_eq!(told(&stage), ["firing"], "the edit has resolved it: {config}");
+    }
+}
+
+#[test]
+fn a_confirmed_label_ends_its_page_although_nobody_leads_for_a_lease_after_it() {
+    for config in configs("sites = \"region == 'eu'\"") {
+        let mut stage = Stage::with_config(1, &config);
+        stage.run(3_000);
+        stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "eu".into()));
+        set_failing(&mut stage, 1, true);
+        stage.run(10_000);
+        stage.edit_fleet(|fleet| {
+            fleet.sites[1].labels.insert("region".into(), "us".into());
+            fleet.ends_incidents = true;
+        });
+        while !stage.back_up().fleet.ends_incidents {
+            stage.run(STEP_MS);
+        }
+        for (claim_ms, pages) in [(60_000, &["firing"][..]), (0, &["firing", "resolved"])] {
+            stage.claim_ms = claim_ms;
+            stage.restore(stage.back_up());
+            stage.run(15_000);
+            assert_eq!(told(&stage), pages, "{config}");
+        }
     }
 }
 

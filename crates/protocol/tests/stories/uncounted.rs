@@ -596,17 +596,26 @@ fn a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later() {
     assert_eq!(told(&stage), [""; 0], "the gap has paged");
 }
 
-/// One small source of site 0 is down, and then all of its traffic truly stops.
+#[test]
+fn a_fall_against_the_past_pages_although_a_source_of_its_site_is_down() {
+    assert_fall_pages_in_a_gap(Caveat::SourceDown);
+}
+
 /// See journal/bugs/gap-pages-a-comparison-of-windows.md.
 #[test]
 #[should_panic(expected = "the fall has not paged")]
-fn a_fall_against_the_past_pages_although_a_source_of_its_site_is_down() {
+fn a_fall_against_the_past_pages_although_its_site_refuses_some_records() {
+    assert_fall_pages_in_a_gap(Caveat::LateRecords);
+}
+
+/// Site 0 lacks a small part of its input, and then all of its traffic truly stops.
+fn assert_fall_pages_in_a_gap(cause: Caveat) {
     let (mut stage, set) = with_a_past("below = 0.75");
     stage.windows = [[1_100; 2]; 3];
     set(&mut stage, 1_800, 1_800);
     stage.run_to(30.0);
     stage.changes.clear();
-    refuse(&mut stage, Caveat::SourceDown);
+    refuse(&mut stage, cause);
     stage.run_to(50.0);
     set(&mut stage, 0, 1_800);
     stage.run_to(70.0);
