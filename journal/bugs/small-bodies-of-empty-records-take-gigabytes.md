@@ -10,8 +10,8 @@ Found by the outside review of ff81bee6, as `small_bodies_of_empty_records_take_
 
 **The fix.** The decoder charges one `Budget` before it inflates, takes records, or expands Arrow's dictionaries and lists. Texts are charged every 256 records, and after each Arrow column. A body that could never fit gets 413, and one that does not fit beside the others 429. A refused body gives up its part in the same atomic step, so the last of several always fits.
 
-**The test.** `empty_records_are_charged_for_every_field_and_summed_over_bodies`, for NDJSON and Arrow.
+**The test.** `empty_records_are_charged_for_every_field_of_their_body_and_summed_over_bodies`, for NDJSON and Arrow.
 
-**The cost.** By default a body holds at most 16 million cells, which is 540,000 records of 30 fields. The script's peak is now 301 MiB, more than the 128 that are charged; the allocator probably keeps the blocks that growing columns leave.
+**The cost.** By default a body holds at most 16 million cells, which is 540,000 records of 30 fields, [of those that it names](large-body-of-the-last-release-gets-413.md). The script's peak was then 301 MiB, more than the 128 that are charged; the allocator probably keeps the blocks that growing columns leave.
 
 **What was weighed.** Charging the worst case before decoding would have made ordinary bodies of 1 MB wait for each other.

@@ -1,6 +1,6 @@
 //! The memory that bodies take while they are decoded, summed over all of them.
 //!
-//! A few bytes can stand for a million records, each of which has a cell for every declared field. So a body's own
+//! A few bytes can stand for a million records, each of which has a cell for every field that any has. So a body's own
 //! size says nothing, and it is charged as it grows.
 
 use std::cell::Cell;

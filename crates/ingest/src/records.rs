@@ -180,10 +180,21 @@ impl<'a> Records<'a> {
         self.decoder.limits.check_records(self.next_number())?;
         let Decoded { batch, flaws, times, .. } = &mut self.decoded;
         if batch.records.is_multiple_of(CHARGED_RECORDS) {
-            row.texts.charge_records(CHARGED_RECORDS)?;
+            // Its line's number takes as much as a cell.
+            let begun = batch.columns.iter().filter(|column| !column.is_empty()).count();
+            row.texts.charge_cells(CHARGED_RECORDS * (begun + 1))?;
         }
         for (slot, (column, &cell)) in batch.columns.iter_mut().zip(&row.cells).enumerate() {
-            column.push(self.decoder.settle(slot, cell, line, flaws));
+            let cell = self.decoder.settle(slot, cell, line, flaws);
+            // A column begins with its first value.
+            if column.is_empty() {
+                if cell == Batch::ABSENT {
+                    continue;
+                }
+                row.texts.charge_cells((batch.records + 1).next_multiple_of(CHARGED_RECORDS))?;
+                column.resize(batch.records, Batch::ABSENT);
+            }
+            column.push(cell);
         }
         batch.records += 1;
         if self.decoder.slots.len() > self.decoder.fields {

@@ -51,11 +51,10 @@ impl Dictionaries {
         &self.texts[slot]
     }
 
-    /// Charges for so many more records, each with its cells and its line's number, and for the texts so far.
-    pub fn charge_records(&self, records: usize) -> Result<(), DecodeError> {
+    /// Charges for so many more cells, and for the texts so far.
+    pub fn charge_cells(&self, cells: usize) -> Result<(), DecodeError> {
         let texts = self.texts.iter().map(|texts| std::mem::take(&mut texts.0.borrow_mut().uncharged_bytes));
-        let cells = records.saturating_mul((self.texts.len() + 1) * size_of::<i64>());
-        self.charge.add(cells.saturating_add(texts.sum()))
+        self.charge.add(cells.saturating_mul(size_of::<i64>()).saturating_add(texts.sum()))
     }
 
     /// The dictionaries up to the last that has a text.

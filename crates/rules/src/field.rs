@@ -108,9 +108,9 @@ impl FieldKind {
 /// Records, column by column, in the order of [`RuleSet::fields`](crate::RuleSet::fields).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
-    /// How many records there are: the length of every column.
+    /// How many records there are: the length of every column that is not empty.
     pub records: usize,
-    /// One column for each field. A record that lacks the field has [`Batch::ABSENT`].
+    /// One column for each field. A record that lacks the field has [`Batch::ABSENT`]. The column may be empty if all do.
     pub columns: Vec<Vec<i64>>,
     /// For each field, the texts that its column holds indexes of. Only a string field has any, and the list
     /// may end after the last such field. Every index in a column must be in its dictionary.
@@ -130,6 +130,11 @@ impl Batch {
 
     /// Stands for a missing, null or empty field.
     pub const ABSENT: i64 = i64::MIN;
+
+    /// Gives a column that is empty a cell for each record.
+    pub fn spell_out(&mut self, field: usize) {
+        self.columns[field].resize(self.records, Self::ABSENT);
+    }
 
     /// Keeps only the records for which `is_kept`.
     pub fn retain(&mut self, is_kept: &[bool]) {

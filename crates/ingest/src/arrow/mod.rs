@@ -146,7 +146,7 @@ impl<'a> Table<'a> {
             entries.read(source.values, self.decoder.slots[slot].converter(self.texts.of(slot)), |cell| {
                 cells.push(cell)
             })?;
-            self.texts.charge_records(0)?;
+            self.texts.charge_cells(0)?;
         }
         Ok(())
     }
@@ -156,23 +156,26 @@ impl<'a> Table<'a> {
             usize::try_from(batch.length()).map_err(|_| malformed("a batch has a negative length"))?;
         let records = self.batch.records.saturating_add(length);
         self.decoder.limits.check_records(records)?;
-        self.texts.charge_records(length)?;
+        let given = self.inputs.iter().filter(|inputs| !inputs.is_empty()).count();
+        self.texts.charge_cells(length.saturating_mul(given + 1))?;
         let arrays =
             arrays(&self.columns.iter().map(|column| column.buffers).collect::<Vec<_>>(), batch, data)?;
         // An element takes a byte or more, unless it is a null or a boolean, of which a few bytes can claim any number.
         let rows =
             Rows { arrays, records: length, max_elements: data.len() + length, charge: &self.texts.charge };
         for (slot, (inputs, column)) in self.inputs.iter().zip(&mut self.batch.columns).enumerate() {
+            if inputs.is_empty() {
+                continue;
+            }
             column.reserve(length);
             let push = |cell| column.push(self.decoder.settle(slot, cell, column.len() + 1, &mut self.flaws));
             let converter = self.decoder.slots[slot].converter(self.texts.of(slot));
             match &inputs[..] {
-                [] => {}
                 [only] => rows.read(only, converter, push)?,
                 several => rows.read_last_of(several, converter, push)?,
             }
             column.resize(records, Batch::ABSENT);
-            self.texts.charge_records(0)?;
+            self.texts.charge_cells(0)?;
         }
         self.batch.records = records;
         Ok(())

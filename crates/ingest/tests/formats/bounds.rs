@@ -75,26 +75,39 @@ fn a_dictionary_that_is_replaced_again_and_again_counts_every_time() {
     assert_eq!(decode(11).unwrap_err().http_status(), 413);
 }
 
-#[test]
-fn empty_records_are_charged_for_every_field_and_summed_over_bodies() {
-    let fields = String::from_iter((0..100).map(|nth| format!("f{nth} = {{ type = 'number' }}\n")));
+fn decoder_of_numbers(fields: usize, limits: Limits) -> Decoder {
+    let fields = String::from_iter((0..fields).map(|nth| format!("f{nth} = {{ type = 'number' }}\n")));
     let rules = format!("[fields]\n{fields}[[rule]]\nname = 'r'\nvalue = 'mean(f0)'\nabove = 1\n");
-    let decoder =
-        Decoder::new(&RuleSet::parse(&rules).unwrap(), Limits { max_bytes: 4 << 20, ..Limits::default() });
-    let empty = |format, records: usize| {
-        if format == Format::Ndjson {
-            return b"{}\n".repeat(records);
-        }
-        let batch =
-            RecordBatch::try_from_iter([("f0", Arc::new(NullArray::new(records)) as ArrayRef)]).unwrap();
-        let mut stream = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
-        stream.write(&batch).unwrap();
-        stream.into_inner().unwrap()
-    };
-    for format in [Format::Ndjson, Format::Arrow] {
+    Decoder::new(&RuleSet::parse(&rules).unwrap(), limits)
+}
+
+/// A body of empty records that names so many fields: in Arrow's schema, or in the one record at `full_at` that has them.
+fn sparse(format: Format, records: usize, fields: usize, full_at: usize) -> Vec<u8> {
+    if format == Format::Ndjson {
+        let full = Vec::from_iter((0..fields).map(|nth| format!("\"f{nth}\":1"))).join(",");
+        let [before, after] = [full_at, records - 1 - full_at].map(|lines| "{}\n".repeat(lines));
+        return format!("{before}{{{full}}}\n{after}").into();
+    }
+    let nulls = (0..fields).map(|nth| (format!("f{nth}"), Arc::new(NullArray::new(records)) as ArrayRef));
+    let batch = RecordBatch::try_from_iter(nulls).unwrap();
+    let mut stream = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+    stream.write(&batch).unwrap();
+    stream.into_inner().unwrap()
+}
+
+#[test]
+fn empty_records_are_charged_for_every_field_of_their_body_and_summed_over_bodies() {
+    let decoder = decoder_of_numbers(100, Limits { max_bytes: 4 << 20, ..Limits::default() });
+    for (format, full_at) in [(Format::Ndjson, 0), (Format::Ndjson, 14_999), (Format::Arrow, 0)] {
         let budget = Budget::default();
         let decode = |records| {
-            decoder.decode_within(&budget, format, None, Encoding::Identity, &empty(format, records))
+            decoder.decode_within(
+                &budget,
+                format,
+                None,
+                Encoding::Identity,
+                &sparse(format, records, 100, full_at),
+            )
         };
         assert_eq!(decode(30_000).unwrap_err().http_status(), 413);
         let first = decode(15_000).unwrap();
@@ -104,13 +117,25 @@ fn empty_records_are_charged_for_every_field_and_summed_over_bodies() {
     }
 }
 
+#[test]
+fn a_body_within_its_limits_is_taken_however_many_fields_its_records_lack() {
+    let decoder = decoder_of_numbers(30, Limits::default());
+    let bodies = [
+        (Format::Ndjson, b"{\"f0\":1}\n".repeat(600_000)),
+        (Format::Arrow, sparse(Format::Arrow, 600_000, 1, 0)),
+    ];
+    for (format, body) in bodies {
+        let decoded = decoder.decode_within(&Budget::default(), format, None, Encoding::Identity, &body);
+        let batch = decoded.unwrap().0.batch;
+        assert_eq!((batch.records, batch.columns.iter().map(Vec::len).sum()), (600_000, 600_000));
+    }
+}
+
 /// See journal/bugs/large-body-of-the-last-release-gets-413.md.
 #[test]
 #[should_panic(expected = "absent fields have made it too large")]
-fn a_body_within_its_limits_is_taken_however_many_fields_its_records_lack() {
-    let fields = String::from_iter((0..30).map(|nth| format!("f{nth} = {{ type = 'number' }}\n")));
-    let rules = format!("[fields]\n{fields}[[rule]]\nname = 'r'\nvalue = 'mean(f0)'\nabove = 1\n");
-    let decoder = Decoder::new(&RuleSet::parse(&rules).unwrap(), Limits::default());
-    let decoded = decoder.decode(Format::Ndjson, Encoding::Identity, &b"{\"f0\":1}\n".repeat(600_000));
+fn a_body_within_its_limits_is_taken_although_one_of_its_records_has_every_field() {
+    let body = sparse(Format::Ndjson, 600_000, 30, 0);
+    let decoded = decoder_of_numbers(30, Limits::default()).decode(Format::Ndjson, Encoding::Identity, &body);
     assert_ne!(decoded.err().map(|it| it.http_status()), Some(413), "absent fields have made it too large");
 }

@@ -2,8 +2,10 @@
 //!
 //! The batch itself, and so a site's log, keeps the absence. An edit of a default can therefore be applied to older records.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
 use crate::{Batch, DefaultValue};
 
@@ -13,18 +15,28 @@ pub(super) type Defaults = BTreeMap<usize, DefaultValue>;
 pub(super) struct Filled<'a> {
     batch: &'a Batch,
     defaults: &'a Defaults,
-    columns: BTreeMap<usize, Vec<i64>>,
+    /// Those of the fields that have a default. Fields that no record has share one, if it has the same cells.
+    columns: BTreeMap<usize, Rc<[i64]>>,
+    /// That of every other field that no record has.
+    absent: OnceCell<Vec<i64>>,
 }
 
 impl<'a> Filled<'a> {
     pub fn new(batch: &'a Batch, defaults: &'a Defaults) -> Self {
+        let mut shared = BTreeMap::<i64, Rc<[i64]>>::new();
         let fill = |(&field, default): (&usize, &DefaultValue)| {
             let after_texts = || i64::try_from(batch.dictionary(field).len()).expect("a length fits 63 bits");
             let default = default.cell.unwrap_or_else(after_texts);
-            let cells = batch.columns[field].iter();
-            (field, cells.map(|&cell| if cell == Batch::ABSENT { default } else { cell }).collect())
+            let only_default = || std::iter::repeat_n(default, batch.records).collect();
+            let column = match &batch.columns[field][..] {
+                [] => Rc::clone(shared.entry(default).or_insert_with(only_default)),
+                cells => {
+                    cells.iter().map(|&cell| if cell == Batch::ABSENT { default } else { cell }).collect()
+                }
+            };
+            (field, column)
         };
-        Self { batch, defaults, columns: defaults.iter().map(fill).collect() }
+        Self { batch, defaults, columns: defaults.iter().map(fill).collect(), absent: OnceCell::new() }
     }
 
     pub fn records(&self) -> usize {
@@ -38,7 +50,11 @@ impl<'a> Filled<'a> {
 
     #[inline]
     pub fn column(&self, field: usize) -> &[i64] {
-        self.columns.get(&field).unwrap_or(&self.batch.columns[field])
+        match (self.columns.get(&field), &self.batch.columns[field][..]) {
+            (Some(filled), _) => filled,
+            (None, []) => self.absent.get_or_init(|| vec![Batch::ABSENT; self.batch.records]),
+            (None, cells) => cells,
+        }
     }
 
     /// The texts of a string field, by index. Its default comes last.

@@ -1,5 +1,6 @@
 //! One rule's sums, or one of its groups', split by fields that it need not read.
 
+use std::borrow::Cow;
 use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
@@ -56,6 +57,13 @@ impl Split {
 
     /// Adds a batch. `is_in_window` says for each of the rule's sums whether the batch counts for it.
     pub fn add(&self, batch: &Batch, is_in_window: &[bool], rows: &mut impl SplitRows) {
+        let mut batch = Cow::Borrowed(batch);
+        for field in self.by.iter().map(|it| it.0).chain(self.group.iter().map(|it| it.0)) {
+            if batch.columns[field].is_empty() {
+                batch.to_mut().spell_out(field);
+            }
+        }
+        let batch = &*batch;
         let cells = |(index, field, value): &(usize, Field, String)| {
             let cells = cells_of(field, batch.dictionary(*index), value);
             (!cells.is_empty()).then_some((&batch.columns[*index][..], cells))

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use safezone_rules::{Batch, Lacking, RuleSet};
+use safezone_rules::sums::{Split, SplitRows};
+use safezone_rules::{Batch, KeyRef, Lacking, RuleSet};
 
 use crate::ABSENT;
 
@@ -147,5 +148,61 @@ proptest! {
             trailing: lacks.iter().rev().take_while(|it| **it).count() as u64,
         };
         prop_assert_eq!(&rules.lacking(&batch(&records))[1..], &[expected]);
+    }
+}
+
+/// The rows of a split, each with room for more sums than any rule here has.
+#[derive(Debug, Default, PartialEq)]
+struct Rows(Vec<Vec<u8>>, Vec<i128>);
+
+impl SplitRows for Rows {
+    fn row(&mut self, key: KeyRef) -> usize {
+        self.0.push(key.as_bytes().to_vec());
+        self.1.resize(16 * self.0.len(), 0);
+        self.0.len() - 1
+    }
+
+    fn sums(&mut self) -> &mut [i128] {
+        &mut self.1
+    }
+}
+
+#[test]
+fn an_empty_column_reads_as_one_in_which_every_record_lacks_the_field() {
+    let settings = [
+        "value = 'mean(status + upstream)'",
+        "value = 'count()'\nwhere = \"waf != 'log'\"",
+        "value = 'sum(status)'\nby = ['waf']",
+        "value = 'count()'\nby = ['upstream', 'waf']",
+    ];
+    let read = |rules: &RuleSet, batch: &Batch| {
+        let (mut pane, mut groups, mut rows) =
+            (vec![0; rules.pane_keys().len()], Vec::new(), Rows::default());
+        rules.accumulate(batch, &mut pane);
+        for rule in rules.rules() {
+            if !rule.by.is_empty() {
+                rule.accumulate_groups(batch, |key, sums| {
+                    groups.push((key.as_bytes().to_vec(), sums.to_vec()))
+                });
+            }
+            Split::new(rules, rule, None, &[1, 2]).add(batch, &vec![true; rule.windows.len()], &mut rows);
+        }
+        (pane, groups, rows, rules.lacking(batch), rules.excess_weight(batch))
+    };
+    for (upstream, waf) in
+        [("", ""), (", default = 7", ", default = 'none'"), (", default = 0", ", default = 'log'")]
+    {
+        let rules = compile(upstream, &format!("type = 'string'{waf}"), &settings);
+        for lacked in [&[0][..], &[1], &[2], &[1, 2], &[0, 1, 2]] {
+            let mut empty =
+                Batch { weights: vec![3; 200], ..batch(&[[200, 5, 0], [500, ABSENT, 1]].repeat(100)) };
+            for &field in lacked {
+                empty.columns[field].clear();
+                empty.dictionaries[field].clear();
+            }
+            let mut full = empty.clone();
+            lacked.iter().for_each(|&field| full.spell_out(field));
+            assert_eq!(read(&rules, &empty), read(&rules, &full), "{upstream} {lacked:?}");
+        }
     }
 }

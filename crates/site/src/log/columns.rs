@@ -15,16 +15,16 @@ const BLOCK_VALUES: usize = 128;
 const HAS_ABSENT: u8 = 0x80;
 
 pub fn pack(batch: &Batch) -> Vec<u8> {
-    let mut out = Vec::with_capacity(batch.records * batch.columns.len() * 2);
+    let mut out = Vec::with_capacity(batch.columns.iter().map(|column| column.len() * 2).sum());
     let mut dictionaries = Vec::new();
     for (field, column) in batch.columns.iter().enumerate() {
         let dictionary = batch.dictionary(field);
         let renumbered = pack_texts(field, dictionary, column, &mut dictionaries);
-        renumbered
-            .as_ref()
-            .unwrap_or(column)
-            .chunks(BLOCK_VALUES)
-            .for_each(|block| pack_block(block, &mut out));
+        let column = renumbered.as_ref().unwrap_or(column);
+        for start in (0..batch.records).step_by(BLOCK_VALUES) {
+            let block = if column.is_empty() { &[Batch::ABSENT; BLOCK_VALUES] } else { &column[start..] };
+            pack_block(&block[..BLOCK_VALUES.min(batch.records - start)], &mut out);
+        }
     }
     pack_list(batch.columns.len(), &batch.weights, &mut out);
     pack_list(batch.columns.len() + 1, &batch.ages, &mut out);
@@ -32,7 +32,7 @@ pub fn pack(batch: &Batch) -> Vec<u8> {
     out
 }
 
-/// Reads what [`pack`] wrote into `batch`, whose columns are reused.
+/// Reads what [`pack`] wrote into `batch`, whose columns are reused. One that has no value is left empty.
 pub fn unpack(bytes: &[u8], records: usize, fields: &[Field], batch: &mut Batch) -> Option<()> {
     unpack_some(bytes, records, fields, |_| true, batch)
 }
@@ -52,6 +52,9 @@ pub fn unpack_some(
         let is_wanted = is_wanted(field);
         for start in (0..records).step_by(BLOCK_VALUES) {
             unpack_block(&mut bytes, BLOCK_VALUES.min(records - start), is_wanted.then_some(column))?;
+        }
+        if column.iter().all(|&cell| cell == Batch::ABSENT) {
+            *column = Vec::new();
         }
     }
     unpack_list(&mut bytes, fields.len(), records, &mut batch.weights)?;
@@ -217,7 +220,17 @@ mod tests {
             Batch { records: column.len(), columns: vec![column.clone(), column], ..Batch::default() };
         let mut read = Batch::default();
         assert_eq!(unpack(&pack(&batch), batch.records, &fields([NUMBER; 2]), &mut read), Some(()));
+        assert_eq!(pack(&read), pack(&batch));
+        (0..2).for_each(|field| read.spell_out(field));
         assert_eq!(read.columns, batch.columns);
+    }
+
+    #[test]
+    fn a_field_that_no_record_has_takes_no_memory_when_it_is_read_again() {
+        let columns = vec![vec![Batch::ABSENT; 300], vec![7; 300]];
+        let (batch, mut read) = (Batch { records: 300, columns, ..Batch::default() }, Batch::default());
+        unpack(&pack(&batch), 300, &fields([NUMBER; 2]), &mut read).unwrap();
+        assert_eq!((read.columns[0].capacity(), read.columns[1].len()), (0, 300));
     }
 
     #[test]

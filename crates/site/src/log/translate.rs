@@ -55,10 +55,7 @@ impl Translation {
                     column.extend_from_slice(&old.columns[*index]);
                     conversion.apply(column, old.dictionary(*index), texts)
                 }
-                None => {
-                    column.resize(old.records, Batch::ABSENT);
-                    old.records == 0
-                }
+                None => old.records == 0,
             };
             if !is_known {
                 lacks(field);
