@@ -6,7 +6,7 @@
 
 **Cause.** A source was known by that name alone. So was a `scrape` with no `--name`.
 
-**Fix.** Each request also says which shipper it is from: the boot with the `--state`, or with the network's namespace. A shipper that starts takes over the stalest entry of its name, as it must after a reboot.
+**Fix.** Each request also says which shipper it is from: the boot with [the log](second-tail-leaves-a-phantom.md), or with the network's namespace. A shipper that starts takes over the stalest entry of its name, as it must after a reboot.
 If the one that held it lives, it is heard again, and gets an entry of its own, such as `NAME #2`. After a restart of the site, the saved holder is only a preference.
 
 **What was weighed.** With the boot in the name, every reboot would leave a dead source that must be retired. Trusting a saved holder would do the same if the site died just after a shipper's reboot.

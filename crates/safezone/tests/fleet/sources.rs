@@ -131,32 +131,54 @@ async fn a_site_on_an_empty_disk_still_waits_for_its_dead_scraper() {
     assert!(safe.is_err(), "the dead scraper is forgotten");
 }
 
+/// Follows the log in a folder of its own for each server, under a path that is the same for all.
+fn tail(cluster: &Cluster, server: &str, flags: &[&str]) -> Result<Child> {
+    let folder = cluster.dir().join(server);
+    std::fs::create_dir_all(&folder)?;
+    std::fs::File::options().create(true).append(true).open(folder.join("log"))?;
+    let mut command = Command::new(BINARY);
+    command.args(["tail", "/proc/self/cwd/log", "--url", cluster.url(SITE)]).args(flags);
+    cluster.group().spawn(command.current_dir(folder).stderr(Stdio::null()))
+}
+
+async fn until_states(cluster: &Cluster, expected: &[&str]) -> Result<()> {
+    let are_so = async || {
+        let listed = cluster.get(SITE, "/v1/sources").await?;
+        let mut states = Vec::from_iter(listed.as_object()?.values().filter_map(Value::as_str));
+        states.sort_unstable();
+        (states == expected).then_some(())
+    };
+    wait_until(&format!("the sources are {expected:?}"), Duration::from_secs(60), are_so).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dead_tail_is_missed_beside_another_of_its_name() -> Result<()> {
     let cluster = start("above = 1e6").await?;
-    std::fs::write(cluster.dir().join("log"), "")?;
-    let tail = |state: &str| {
-        let mut command = Command::new(BINARY);
-        command.args(["tail", "log", "--state", state, "--retire-on-stop", "--url", cluster.url(SITE)]);
-        cluster.group().spawn(command.current_dir(cluster.dir()).stderr(Stdio::null()))
-    };
-    let until_states = async |expected: &[&str]| {
-        let are_so = async || {
-            let listed = cluster.get(SITE, "/v1/sources").await?;
-            let mut states = Vec::from_iter(listed.as_object()?.values().filter_map(Value::as_str));
-            states.sort_unstable();
-            (states == expected).then_some(())
-        };
-        wait_until(&format!("the sources are {expected:?}"), Duration::from_secs(60), are_so).await
-    };
+    let tail = |server| tail(&cluster, server, &["--state", "state", "--retire-on-stop"]);
     let (mut dying, leaving) = (tail("one")?, tail("other")?);
-    until_states(&["up", "up"]).await?;
+    until_states(&cluster, &["up", "up"]).await?;
     dying.kill()?;
     dying.wait()?;
-    until_states(&["down", "up"]).await?;
+    until_states(&cluster, &["down", "up"]).await?;
     until(&cluster, RULE, "/reason_code", "source_down").await?;
     kill_process(Pid::from_child(&leaving), Signal::TERM)?;
-    until_states(&["down"]).await?;
+    until_states(&cluster, &["down"]).await?;
     tail("one")?;
-    until_states(&["up"]).await
+    until_states(&cluster, &["up"]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_tail_that_is_run_for_a_moment_leaves_no_entry_behind() -> Result<()> {
+    let cluster = start("above = 1e6").await?;
+    let mut service = tail(&cluster, "one", &["--state", "service"])?;
+    until_states(&cluster, &["up"]).await?;
+    let mut trial = tail(&cluster, "one", &["--state", "trial"])?;
+    // Long enough for each to be heard several times.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    kill_process(Pid::from_child(&trial), Signal::TERM)?;
+    trial.wait()?;
+    until_states(&cluster, &["up"]).await?;
+    service.kill()?;
+    service.wait()?;
+    until_states(&cluster, &["down"]).await
 }

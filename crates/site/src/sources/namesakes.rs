@@ -205,27 +205,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "its entry is left")]
-    fn a_second_tail_that_is_run_for_a_moment_leaves_no_entry_behind() {
-        let mut sources = Sources::default();
-        say(&mut sources, 100, "boot service", true);
-        assert_eq!(run(&mut sources, 110, &["boot service"]), (1, 0));
-        say(&mut sources, 210, "boot trial", true);
-        run(&mut sources, 210, &["boot service", "boot trial"]);
-        sources.hear(
-            Tick(310),
-            Notice { state: State::Stopping, ..notice("boot trial", false) },
-            None,
-            false,
-        );
-        for tick in (310..2_000).step_by(10) {
-            say(&mut sources, tick, "boot service", false);
-            sources.gaps(Tick(tick));
-        }
-        assert!(!sources.gaps(Tick(2_000)).is_growing(), "its entry is left");
-    }
-
-    #[test]
     fn a_namesake_retires_only_itself() {
         let mut sources = three_clones();
         let name = sources.listed_as("a", "x").unwrap();
