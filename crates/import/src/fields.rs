@@ -21,7 +21,7 @@ const DECIMALS: usize = 6;
 const FINE_DECIMALS: usize = 12;
 const SMALL: f64 = 1e-3;
 
-/// A number that `scrape` gives of a histogram or a summary.
+/// A number that `scrape` gives beside a record's weight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Number {
     /// The upper bound of a bucket.
@@ -34,6 +34,8 @@ pub enum Number {
     Mean,
     /// What rounding to [`DECIMALS`] takes off that mean. One field cannot hold both gigabytes and nanoseconds.
     MeanRest,
+    /// What a counter has gained beyond the record's weight, which is whole.
+    Fraction,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,13 +52,14 @@ impl Number {
             Self::Highest => "__highest__",
             Self::Mean => "__mean__",
             Self::MeanRest => "__mean_rest__",
+            Self::Fraction => "__fraction__",
         }
     }
 
     pub fn field(self) -> Field {
         Field::Number {
             number: self,
-            decimals: if self == Self::MeanRest { FINE_DECIMALS } else { DECIMALS },
+            decimals: if matches!(self, Self::MeanRest | Self::Fraction) { FINE_DECIMALS } else { DECIMALS },
         }
     }
 
@@ -92,7 +95,7 @@ impl Field {
             if *self == number.field() { String::new() } else { format!(", path = \"{}\"", number.path()) };
         let presence = match number {
             Number::Highest => format!("default = 9{}", "0".repeat(18 - decimals)),
-            Number::MeanRest => "default = 0".into(),
+            Number::MeanRest | Number::Fraction => "default = 0".into(),
             _ => format!("required = {}", Value::from(is_one_of(metrics, log_metric))),
         };
         format!("{self} = {{ type = \"number\", decimals = {decimals}{path}, {presence} }}\n")

@@ -41,6 +41,7 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, fleet: &Fleet) ->
                 Some(Number::Observed) => {
                     [Number::Observed, Number::Highest].map(|it| it.field_for(rule.threshold.limit)).into()
                 }
+                Some(Number::Fraction) => vec![Number::Fraction.field()],
                 Some(_) => [Number::Mean, Number::MeanRest].map(Number::field).into(),
                 None => Vec::new(),
             };
@@ -56,7 +57,8 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, fleet: &Fleet) ->
     needed_by.remove(&Field::Label(NAME.into()));
     let mut text = format!("[fields]\n{NAME} = {{ type = \"string\", default = \"{NO_LABEL}\" }}\n");
     text.extend(needed_by.iter().map(|(field, metrics)| field.declaration(metrics, log_metric)));
-    if rules.clone().any(|rule| !rule.threshold.value.lines().is_empty()) {
+    let has_fractions = needed_by.contains_key(&Number::Fraction.field());
+    if has_fractions || rules.clone().any(|rule| !rule.threshold.value.lines().is_empty()) {
         text += &format!("{LINE} = {{ type = \"number\", default = 1 }}\n");
     }
     rules.fold(text, |text, rule| text + "\n" + &rule.text(site_labels, log_metric))

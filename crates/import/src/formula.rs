@@ -19,7 +19,7 @@ pub struct Total {
     /// The values of `__name__` that its records have.
     pub metrics: BTreeSet<String>,
     pub tests: BTreeSet<Test>,
-    /// What each record adds, if not 1.
+    /// What each record adds, if not 1. A fraction is added beside that 1, and once whatever the record's weight is.
     pub field: Option<Number>,
     pub is_rate: bool,
     pub window: Duration,
@@ -125,6 +125,11 @@ impl Formula {
         match self {
             Self::Number(number) if *number != 0.0 && number.abs() < 1e-12 => format!("{number:e}"),
             Self::Number(number) => number.to_string(),
+            Self::Total(total) if total.field == Some(Number::Fraction) => {
+                let whole = Self::Total(Total { field: None, ..total.clone() }).spell(shared);
+                let (statistic, term) = (if total.is_rate { "rate" } else { "sum" }, total.term(shared));
+                format!("({whole} + {statistic}({}){})", term.unwrap_or_default(), total.period(shared))
+            }
             Self::Total(total) => {
                 let statistic = match (total.is_rate, total.term(shared)) {
                     (true, term) => format!("rate({})", term.unwrap_or_default()),
@@ -177,7 +182,8 @@ impl Formula {
         let (Self::Total(part), Self::Total(whole)) = (&**part, &**whole) else { return None };
         let is_alike =
             (part.is_rate, part.window, part.offset) == (whole.is_rate, whole.window, whole.offset);
-        let term = part.term(shared).filter(|_| is_alike && whole.term(shared).is_none())?;
+        let is_mean = is_alike && part.field != Some(Number::Fraction);
+        let term = part.term(shared).filter(|_| is_mean && whole.term(shared).is_none())?;
         Some(format!("mean({term}){}", part.period(shared)))
     }
 }
@@ -219,7 +225,10 @@ impl Total {
     /// What each of a rule's records adds to it, unless that is always 1.
     pub fn term(&self, shared: &Shared) -> Option<String> {
         let tests = self.own_tests(shared);
-        let mean = self.field.map(|_| format!("{} + {}", Number::Mean.field(), Number::MeanRest.field()));
+        let mean = self.field.map(|number| match number {
+            Number::Fraction => format!("{LINE} * {}", number.field()),
+            _ => format!("{} + {}", Number::Mean.field(), Number::MeanRest.field()),
+        });
         match (mean, tests.is_empty()) {
             (None, true) => None,
             (None, false) => Some(tests),

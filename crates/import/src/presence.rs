@@ -3,7 +3,7 @@
 //! There a sum over no series has no value, and neither has anything that is made of it. A rule's sum is 0 then, as it is for
 //! series that stand still. Only their `lines` tell the two apart, so those are tested wherever the 0 could fire.
 
-use crate::fields::{Field, NAME, NAMES_ALL, NO_LABEL};
+use crate::fields::{Field, NAME, NAMES_ALL, NO_LABEL, Number};
 use crate::formula::{Formula, IfAbsent, Test, Total, apply};
 use crate::promql::{Condition, Side};
 
@@ -67,7 +67,7 @@ fn range(formula: &Formula, zero: &Total) -> Range {
         Formula::Number(number) => [*number; 2],
         Formula::Total(total) if total.is_part_of(zero) => [0.0; 2],
         Formula::Quantile(_, total) if total.is_part_of(zero) => [f64::NAN; 2],
-        Formula::Total(Total { field: None, .. }) | Formula::Lines(_) => [0.0, HUGE],
+        Formula::Total(Total { field: None | Some(Number::Fraction), .. }) | Formula::Lines(_) => [0.0, HUGE],
         Formula::Total(_) | Formula::Quantile(..) => [-HUGE, HUGE],
         Formula::Binary(left, operator, right) => {
             let (a, b) = (range(left, zero), range(right, zero));

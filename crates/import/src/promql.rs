@@ -243,6 +243,8 @@ impl<'a> Translator<'a> {
                 self.histograms.insert(family.into());
                 (observations(family), is_histogram.then_some(Number::Observed))
             }
+            // Its name is all that tells that a counter's increases are not whole.
+            _ if name.split('_').any(|word| word == "seconds") => ([name].into(), Some(Number::Fraction)),
             _ => ([name].into(), None),
         };
         let if_absent = if offset.is_zero() { IfAbsent::Outage } else { IfAbsent::NoValue };
@@ -294,7 +296,7 @@ fn compare(left: Formula, operator: &str, right: Formula) -> anyhow::Result<Cond
         // An increase is never negative.
         "==" if matches!(
             (&left, &right),
-            (Formula::Total(Total { field: None, .. }), Formula::Number(0.0))
+            (Formula::Total(Total { field: None | Some(Number::Fraction), .. }), Formula::Number(0.0))
         ) =>
         {
             (Side::Below, Side::Above, false)

@@ -3,6 +3,7 @@
 //! There `1 / 0` is infinite, and can fire, and `0 / 0` fails only its own comparison. In a rule either leaves the whole value
 //! undefined. Wherever that would change the verdict, the divisor is kept above zero.
 
+use crate::fields::Number;
 use crate::formula::{Formula, tidy};
 use crate::promql::{Condition, Side};
 
@@ -95,7 +96,7 @@ fn can_be_zero(formula: &Formula) -> bool {
 
 fn is_count(formula: &Formula) -> bool {
     match formula {
-        Formula::Total(total) => total.field.is_none(),
+        Formula::Total(total) => matches!(total.field, None | Some(Number::Fraction)),
         Formula::Binary(left, '+', right) => is_count(left) && is_count(right),
         _ => false,
     }

@@ -195,12 +195,14 @@ fn draw_samples(random: &mut StdRng, expr: &str) -> Samples {
 fn scraped(samples: &Samples) -> Vec<Value> {
     let (mut metrics, mut input, start) = (Metrics::default(), Vec::new(), Instant::now());
     metrics.naming_interval = Some(Duration::ZERO);
-    let wanted = ["r", "e", "h", "g"].map(String::from);
+    let wanted = ["r", "e", "e_seconds", "h", "g"].map(String::from);
     for (reading, seconds) in (0..READINGS).zip((0..).step_by(10)) {
         let lines =
             samples.iter().filter_map(|(series, values)| Some(format!("{series} {}\n", values[reading]?)));
         let types = "# TYPE r counter\n# TYPE e counter\n# TYPE h histogram\n# TYPE g histogram\n";
-        let page = read(&(types.to_owned() + &String::from_iter(lines)), &wanted).unwrap();
+        let page =
+            read(&(types.to_owned() + "# TYPE e_seconds counter\n" + &String::from_iter(lines)), &wanted)
+                .unwrap();
         metrics.update(start + Duration::from_secs(seconds), page, |_, record| {
             input.push(json!({ "at": format!("{seconds}s"), "record": record }));
         });
@@ -244,17 +246,39 @@ fn zeros(groups: &[&str]) -> String {
     format!("(vector(0) > 1{})", String::from_iter(each))
 }
 
+/// Makes `e` a counter of seconds, of which a series gains less than one between most readings.
+fn in_seconds(samples: Samples) -> Samples {
+    let convert = |(series, values): (String, [Option<f64>; READINGS])| match series.strip_prefix("e{") {
+        Some(labels) => (format!("e_seconds{{{labels}"), values.map(|it| Some(it? / 64.0))),
+        None => (series, values),
+    };
+    samples.into_iter().map(convert).collect()
+}
+
 #[test]
 fn drawn_alerts_give_the_verdict_of_promtool() {
+    compare_with_promtool(false);
+}
+
+#[test]
+fn drawn_alerts_on_a_counter_of_seconds_give_the_verdict_of_promtool() {
+    compare_with_promtool(true);
+}
+
+fn compare_with_promtool(has_seconds: bool) {
     let seeds = std::env::var("IMPORT_SEEDS").unwrap_or("0..200".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let test = |seed: u64| {
         let random = &mut StdRng::seed_from_u64(seed);
         let is_grouped = random.random();
         let mut alert = Alert { random, is_grouped, sums: Vec::new() };
-        let (marked, sums) = (alert.whole(), alert.sums);
+        let (mut marked, mut sums) = (alert.whole(), alert.sums);
+        let mut samples = draw_samples(random, &marked);
+        if has_seconds {
+            sums.iter_mut().chain([&mut marked]).for_each(|it| *it = it.replace("(e{", "(e_seconds{"));
+            samples = in_seconds(samples);
+        }
         let expr = marked.replace(['«', '»'], "");
-        let samples = draw_samples(random, &expr);
         let groups = |recorded| firing(&rule_file(&expr, recorded), is_grouped, scraped(&samples));
         let plain = groups(&[]);
         if random.random_ratio(1, 3) {

@@ -230,3 +230,22 @@ fn a_comparison_with_the_past_of_a_log_does_not_fire_before_there_is_one() {
     let failures = failures(&alert, &[(json!({}), 5)], json!({ "status": "FIRING" }));
     assert!(!failures.is_empty(), "steady traffic pages for want of a past");
 }
+
+/// A disk does a read a second, each of 5 ms, so that its counter of time passes no whole unit.
+fn failures_of_a_disk(time: &str) -> Vec<String> {
+    let alert = alert(&format!("sum(rate({time}[1m])) / sum(rate(reads[1m])) > 0.002"));
+    let records =
+        [(of("reads"), 1), (json!({ "__name__": time, "__names_all__": true, "__fraction__": 0.05 }), 0)];
+    failures(&alert, &records, json!({ "status": "FIRING", "value": 0.005 }))
+}
+
+#[test]
+fn a_counter_of_seconds_counts_with_its_fractions() {
+    assert_eq!(failures_of_a_disk("read_time_seconds_total"), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "only whole units count")]
+fn a_counter_of_another_unit_counts_with_its_fractions() {
+    assert_eq!(failures_of_a_disk("read_time_total"), [""; 0], "only whole units count");
+}

@@ -16,7 +16,7 @@ const MAX_PIECES: u64 = 1 << 12;
 /// Imported rules read a mean with so many decimals, and the rest of it apart.
 const MEAN_DECIMALS: u8 = 6;
 
-/// One increase. With the weight 0, it only says that its series is there.
+/// One increase. With the weight 0, it says that its series is there, and may give a fraction.
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Record<'a> {
     /// Those of its series.
@@ -25,6 +25,9 @@ pub struct Record<'a> {
     /// How many records it counts as.
     #[serde(rename = "__weight__")]
     pub weight: u64,
+    /// What a counter has gained beyond that weight. It is negative if the weight includes what it had gained before.
+    #[serde(rename = "__fraction__", skip_serializing_if = "Option::is_none")]
+    pub fraction: Option<f64>,
     /// The upper bound of its bucket. For the last bucket it is a number beyond all the others.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub le: Option<f64>,
@@ -82,6 +85,9 @@ impl Counters {
     ) {
         for (labels, reading) in readings {
             let earlier = self.0.remove(&labels).filter(|series| reading.follows(series));
+            let fraction = reading.count.fract() - earlier.as_ref().map_or(0.0, |it| it.count.fract());
+            let is_counter = reading.buckets.is_empty() && reading.sum.is_none();
+            let mut fraction = Some(fraction).filter(|it| is_counter && it.is_normal() && !of_unknown_past);
             let (sent, mut sum) = earlier.map(|it| (it.sent, it.sum)).unwrap_or_default();
             let totals = reading.totals();
             let sent = if of_unknown_past { totals.clone() } else { reading.share_out(&sent) };
@@ -100,7 +106,7 @@ impl Counters {
             for (bucket, (&from, &to)) in sent.iter().zip(&totals).enumerate() {
                 let highest = reading.highest_under(bucket);
                 let mut increases = reading.increases(bucket, from, to);
-                if names_all && bucket == 0 && from == to {
+                if (names_all || fraction.is_some()) && bucket == 0 && from == to {
                     increases.truncate(1);
                 } else {
                     increases.retain(|(weight, ..)| *weight > 0);
@@ -110,6 +116,7 @@ impl Counters {
                         send(Record {
                             labels: &labels,
                             weight,
+                            fraction: fraction.take(),
                             le,
                             observed,
                             highest,

@@ -92,7 +92,14 @@ impl Metrics {
             self.naming_interval.is_some_and(|it| self.named.is_none_or(|named| now >= named + it));
         self.named = if names_all { Some(now) } else { self.named };
         let names_in_time = self.naming_interval.is_some();
-        let mut send = |since, record: Record| send(since, Record { names_all: names_in_time, ..record });
+        // Only a rule that counts lines can read a fraction, or a record of no weight.
+        let mut send = |since, record: Record| {
+            if names_in_time {
+                send(since, Record { names_all: true, ..record });
+            } else if record.weight > 0 {
+                send(since, Record { names_all: false, fraction: None, ..record });
+            }
+        };
         let has_restarted = page
             .iter()
             .any(|(name, it)| self.known.get(name).is_some_and(|known| known.counters.has_reset(it)));

@@ -71,6 +71,14 @@ fn fractions_wait_until_they_make_a_whole() {
     assert_eq!(weights("r", &["r 0.5", "r 0.9", "r 1.3", "r 3.99", "r 4"]), [0, 1, 2, 1]);
 }
 
+#[test]
+fn weights_and_fractions_add_up_to_each_increase() {
+    let pages = ["r 7.5", "r 7.75", "r 7.75", "r 9.25", "r 0.125", "r 1e10"];
+    let part = |it: &Value| it["__weight__"].as_f64().unwrap() + it["__fraction__"].as_f64().unwrap_or(0.0);
+    let gains = Vec::from_iter(play("r", &pages).iter().map(|it| it.1.iter().map(part).sum::<f64>()));
+    assert_eq!(gains, [0.0, 0.25, 0.0, 1.5, 0.125, 1e10 - 0.125]);
+}
+
 fn histogram([fast, slow, all]: [u32; 3], sum: f64) -> String {
     let buckets =
         format!("h_bucket{{le=\"+Inf\"}} {all}\nh_bucket{{le=\"1\"}} {fast}\nh_bucket{{le=\"5\"}} {slow}");
