@@ -11,4 +11,4 @@ Refusing such batches was the other choice, which would have left a working set-
 
 **Test.** `a_scraper_reads_as_often_as_the_window_needs_and_can_retire_itself`.
 
-**Cost and limits.** An exporter may be read more often than `--every` says. A window under 50 s still moves by one second's input, and by more if a page is slow to come.
+**Cost and limits.** An exporter may be read more often than `--every` says. A window under 50 s still moves by one second's input, and by more if a page is slow to come, or [if its rule is new](new-short-rule-pages-beside-a-slow-scrape.md).

@@ -430,6 +430,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it passes for a surge")]
+    fn a_batch_that_stands_for_most_of_a_window_does_not_count_in_it() {
+        let seldom = Notice { every_ms: 10_000, ..notice(State::Up) };
+        assert!(seldom.least_window_ms(Some(10_000)) > 15_000, "it passes for a surge");
+    }
+
+    #[test]
     fn a_stated_age_needs_no_clock() {
         assert_eq!(Notice { age_ms: Some(1_000), ..notice(State::Up) }.age_ms(16_000), Some(1_000));
     }

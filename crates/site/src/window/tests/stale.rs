@@ -62,3 +62,12 @@ fn a_rule_whose_window_is_shortened_counts_no_record_that_is_too_old_for_it() {
     site.fill();
     assert_eq!(site.window.seal(site.tick, |_, _| false).sums[..], [2, 2], "the old record counts");
 }
+
+#[test]
+#[should_panic(expected = "it stays for a whole window")]
+fn a_backlog_leaves_the_window_when_its_own_time_does() {
+    let mut site = Site::new(rules(&[("sum(x)", 20, "")]));
+    site.take_aged("a", 100, 15);
+    (0..10).for_each(|_| _ = site.seal());
+    assert!(site.seal().sums.iter().all(|sum| *sum == 0), "it stays for a whole window");
+}
