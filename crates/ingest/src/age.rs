@@ -18,7 +18,7 @@ pub(crate) struct Times {
     pub times: Vec<i64>,
     /// The start of the day in the field `date`, or [`Batch::ABSENT`].
     pub dates_unix_ms: Vec<i64>,
-    /// How long after its time the request ended. Empty unless the rule file has a `duration_field`.
+    /// How long after its time the request ended. Empty unless the decoder reads durations.
     pub durations_ms: Vec<i64>,
     /// Each record's line. Empty where that is its place among the records.
     pub lines: Vec<usize>,

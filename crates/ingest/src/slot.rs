@@ -133,6 +133,10 @@ impl Slot {
         !matches!(self.kind, Kind::Date | Kind::Time(Timing::Noticed))
     }
 
+    pub fn is_assumed_time(&self) -> bool {
+        matches!(self.kind, Kind::Time(Timing::Assumed))
+    }
+
     pub fn path(&self) -> &str {
         &self.path
     }

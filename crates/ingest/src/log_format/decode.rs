@@ -11,7 +11,7 @@ use super::{LogFormat, content, is_json, lines, named};
 use crate::paths::Place;
 use crate::records::Row;
 use crate::texts::Dictionaries;
-use crate::{DecodeError, Decoded, Decoder, USUAL_TIME_FIELD, escapes, json};
+use crate::{DecodeError, Decoded, Decoder, FORMATS_DURATION, USUAL_TIME_FIELD, escapes, json};
 
 const CUT_SHORT: &str = "a line is cut short, or lacks its newline";
 const REQUEST_PARTS: [&str; 3] = ["request_method", "request_uri", "server_protocol"];
@@ -80,7 +80,8 @@ fn sources(template: &Template) -> impl Iterator<Item = (&str, Source)> {
     let variables =
         template.variables.iter().zip(0..).map(|(it, index)| (&*it.name, Source::Variable(index)));
     let time = template.time.map(|index| (USUAL_TIME_FIELD, Source::Variable(index)));
-    template.request.into_iter().flat_map(parts).chain(variables).chain(time)
+    let duration = template.duration.map(|index| (FORMATS_DURATION, Source::Variable(index)));
+    template.request.into_iter().flat_map(parts).chain(variables).chain(time).chain(duration)
 }
 
 impl LineReader<'_> {

@@ -109,7 +109,8 @@ impl LogFormat {
 fn template(source: &str) -> Result<Option<Template>, LogFormatError> {
     if let Some(text) = named::format(source.trim()) {
         let template = Template::parse(&text, Escape::Backslash, Kind::One(Item::AnyWord))?;
-        return Ok(Some(Template { cuts_requests: named::cuts_requests(&text), ..template }));
+        let duration = template.variables.iter().position(|it| it.name == "duration_ms");
+        return Ok(Some(Template { duration, cuts_requests: named::cuts_requests(&text), ..template }));
     }
     let (text, escape) =
         directive::parse(source)?.unwrap_or_else(|| (source.replace(r"\t", "\t"), Escape::Backslash));

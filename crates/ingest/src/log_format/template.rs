@@ -16,6 +16,8 @@ pub(super) struct Template {
     pub escape: Escape,
     /// The variable that is also given as `time`.
     pub time: Option<usize>,
+    /// The variable with a request's milliseconds, if its time is known to be that of its start.
+    pub duration: Option<usize>,
     /// `$request`, whose parts are given too.
     pub request: Option<usize>,
     /// `$server_protocol`.
@@ -93,6 +95,7 @@ impl Template {
             time: TIMES.into_iter().find_map(find),
             request: find("request"),
             protocol: find("server_protocol"),
+            duration: None,
             cuts_requests: false,
             user: variables.iter().position(|variable| variable.kind == Kind::User),
             prefix,

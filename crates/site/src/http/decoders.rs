@@ -186,6 +186,36 @@ mod tests {
     }
 
     #[test]
+    fn a_line_of_haproxy_or_envoy_is_as_old_as_the_end_of_its_request() {
+        let haproxy = r#"1.2.3.4:5 [15/Jan/2027:07:58:55.000 +0000] fe be/a 0/0/0/-1/MS 504 1 - - sH-- 1/1/0/0/0 0/0 "GET / HTTP/1.1""#;
+        let envoy = r#"[2027-01-15T07:58:55.000Z] "GET / HTTP/1.1" 504 UT 0 1 MS - "-" "-" "-" "-" "-""#;
+        for (format, line) in [("haproxy_raw", haproxy), ("envoy", envoy)] {
+            let decoders = of_a_minute();
+            let body = String::from_iter(["65000", "3", "-1"].map(|ms| line.replace("MS", ms) + "\n"));
+            let (decoder, format) = (decoders.get(true, None), format.parse().unwrap());
+            let mut decoded = decoder.decode_log(&format, Encoding::Identity, body.as_bytes()).unwrap();
+            decoders.drop_late(&mut decoded, [1_800_000_000_000; 2], Some(true));
+            assert_eq!(
+                (decoded.batch.records, decoded.flaws.late, decoded.flaws.unreadable),
+                (1, 2, 0),
+                "{line}"
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it is late")]
+    fn a_timeout_in_apaches_combined_log_counts() {
+        let lines = ["08:00:00 +0000] \"GET / HTTP/1.1\" 200", "07:58:55 +0000] \"GET / HTTP/1.1\" 504"];
+        let body = lines.map(|it| format!("1.2.3.4 - - [15/Jan/2027:{it} 1 \"-\" \"-\"\n")).concat();
+        let decoders = of_a_minute();
+        let mut decoded =
+            decoders.get(true, None).decode(Format::Log, Encoding::Identity, body.as_bytes()).unwrap();
+        decoders.drop_late(&mut decoded, [1_800_000_000_000; 2], Some(true));
+        assert_eq!(decoded.flaws.late, 0, "it is late");
+    }
+
+    #[test]
     fn old_records_are_no_backlog_beside_more_input_whose_ages_are_checked() {
         let decoders = of_a_minute();
         late_of(&decoders, 0, 100, Some(true));
