@@ -61,7 +61,7 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, fleet: &Fleet) ->
     if has_fractions || rules.clone().any(|rule| !rule.threshold.value.lines().is_empty()) {
         text += &format!("{LINE} = {{ type = \"number\", default = 1 }}\n");
     }
-    rules.fold(text, |text, rule| text + "\n" + &rule.text(site_labels, log_metric))
+    rules.fold(text, |text, rule| text + "\n" + &rule.text(fleet, log_metric))
 }
 
 /// Text as the lines of a comment.
@@ -72,14 +72,27 @@ pub fn comment(text: &str) -> String {
 }
 
 impl Rule {
-    fn text(&self, site_labels: &BTreeSet<String>, log_metric: &str) -> String {
+    /// Tests that keep out the lines of an unrelated log. They lack the labels that select a part of the metric, and would dilute it.
+    fn tests_of_log_lines(&self, log_metric: &str) -> Vec<String> {
+        let totals = self.threshold.value.totals().into_iter().filter(|it| it.metrics.contains(log_metric));
+        let own = totals.flat_map(|total| total.tests.difference(&self.threshold.tests));
+        let mut is_needed = BTreeMap::new();
+        own.for_each(|test| *is_needed.entry(&test.label).or_insert(true) &= test.needs_label);
+        let labels = is_needed.into_iter().filter(|(_, is_needed)| *is_needed);
+        labels.map(|(label, _)| format!("({NAME} != '{NO_LABEL}' or {label} != '{NO_LABEL}')")).collect()
+    }
+
+    fn text(&self, fleet: &Fleet, log_metric: &str) -> String {
+        let site_labels = &fleet.site_labels;
         let Threshold { side, limit, min_records, metrics, tests, window, .. } = &self.threshold;
         let tests_of = |are_of_sites: bool| {
             let tests = tests.iter().filter(move |test| site_labels.contains(&test.label) == are_of_sites);
             tests.map(|test| test.text.clone())
         };
-        let filter =
-            Vec::from_iter([is_one_of(metrics, log_metric)].into_iter().chain(tests_of(false))).join(" and ");
+        let of_logs =
+            if fleet.log_metric.is_none() { self.tests_of_log_lines(log_metric) } else { Vec::new() };
+        let filter = [is_one_of(metrics, log_metric)].into_iter().chain(tests_of(false)).chain(of_logs);
+        let filter = Vec::from_iter(filter).join(" and ");
         let sites = Vec::from_iter(tests_of(true)).join(" and ");
         let place = |label: &String| {
             if site_labels.contains(label) { format!("site.{label}") } else { label.clone() }

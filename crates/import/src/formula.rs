@@ -11,6 +11,8 @@ pub struct Test {
     pub label: String,
     pub text: String,
     pub field: Field,
+    /// Whether it is an `=` or `=~` that a series without the label fails.
+    pub needs_label: bool,
 }
 
 /// The increase of some series over a window.

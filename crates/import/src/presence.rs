@@ -56,6 +56,7 @@ fn untold(total: &Total, value: &Formula) -> Option<Total> {
         label: label.into(),
         text: format!("{label} == '{NO_LABEL}'"),
         field: Field::Label(label.into()),
+        needs_label: false,
     });
     Some(all)
 }

@@ -354,19 +354,30 @@ fn tests(matcher: &Matcher) -> anyhow::Result<Vec<Test>> {
         let listed = bound.to_string().replace('.', "[.]");
         let has_it = format!("{BOUNDS} =~ '(.* )?{listed}( .*)?|[(]none[)]'");
         return Ok(vec![
-            Test { label: label.clone(), text: format!("{field} <= {}", as_read(bound)), field },
-            Test { label: label.clone(), text: has_it, field: Field::Label(BOUNDS.into()) },
+            Test {
+                label: label.clone(),
+                text: format!("{field} <= {}", as_read(bound)),
+                field,
+                needs_label: false,
+            },
+            Test {
+                label: label.clone(),
+                text: has_it,
+                field: Field::Label(BOUNDS.into()),
+                needs_label: false,
+            },
         ]);
     }
     let quote = ['\'', '"'].into_iter().find(|quote| !value.contains(*quote));
     let quote = quote.with_context(|| format!("the test of `{label}` has both kinds of quote"))?;
     let operator = if *op == MatchOp::Equal { "==".into() } else { op.to_string() };
     let text = format!("{label} {operator} {quote}{value}{quote}");
+    let needs_label = matches!(op, MatchOp::Equal | MatchOp::Re(_)) && !matcher.is_match("");
     // In PromQL a label that a series lacks is empty.
     let text = match (matcher.is_match(""), matcher.is_match(NO_LABEL)) {
         (true, false) => format!("({text} or {label} == '{NO_LABEL}')"),
         (false, true) => format!("{text} and {label} != '{NO_LABEL}'"),
         _ => text,
     };
-    Ok(vec![Test { label: label.clone(), text, field: Field::Label(label.clone()) }])
+    Ok(vec![Test { label: label.clone(), text, field: Field::Label(label.clone()), needs_label }])
 }

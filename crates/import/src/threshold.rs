@@ -121,7 +121,12 @@ fn as_shares(condition: &Condition) -> Option<Condition> {
                 (all.clone(), if is_strict == (side == Side::Above) { ">" } else { ">=" });
             beyond.tests.extend([Number::Observed, Number::Highest].map(|number| {
                 let field = number.field_for(limit);
-                Test { label: "le".into(), text: format!("{field} {operator} {}", as_read(limit)), field }
+                Test {
+                    label: "le".into(),
+                    text: format!("{field} {operator} {}", as_read(limit)),
+                    field,
+                    needs_label: false,
+                }
             }));
             let value = Formula::binary(Formula::Total(beyond), '/', Formula::Total(all));
             Some(Condition::Crosses { value, side, limit: tidy(1.0 - rank), is_strict })

@@ -2,13 +2,18 @@
 #![expect(clippy::unwrap_used, reason = "these are tests")]
 
 use safezone_backtest::cases::Cases;
+use safezone_import::Fleet;
 use safezone_rules::RuleSet;
 use serde_json::{Value, json};
 
 /// What does not hold of `expected`, once each record has come so many times a second for three minutes.
-fn failures(alert: &Value, records: &[(Value, u32)], mut expected: Value) -> Vec<String> {
+fn failures(alert: &Value, records: &[(Value, u32)], expected: Value) -> Vec<String> {
+    failures_in(&Fleet::default(), alert, records, expected)
+}
+
+fn failures_in(fleet: &Fleet, alert: &Value, records: &[(Value, u32)], mut expected: Value) -> Vec<String> {
     let file = json!({ "groups": [{ "name": "g", "rules": [alert] }] }).to_string();
-    let import = safezone_import::prometheus(&file, &Default::default()).unwrap();
+    let import = safezone_import::prometheus(&file, fleet).unwrap();
     let text = import.text.unwrap_or_else(|| panic!("{alert}: {:?}", import.notes));
     let input = |(record, times): &(Value, u32)| json!({ "every": "10s", "until": "3m", "record": weighing(record, 10 * times) });
     (expected["rule"], expected["at"]) = (json!("A"), json!("175s"));
@@ -248,4 +253,26 @@ fn a_counter_of_seconds_counts_with_its_fractions() {
 #[should_panic(expected = "only whole units count")]
 fn a_counter_of_another_unit_counts_with_its_fractions() {
     assert_eq!(failures_of_a_disk("read_time_total"), [""; 0], "only whole units count");
+}
+
+#[test]
+fn the_lines_of_an_unrelated_log_dilute_no_ratio() {
+    let alert = alert("sum(rate(r{result='error'}[1m])) / sum(rate(r[1m])) > 0.05");
+    let records = [
+        (json!({ "__name__": "r", "result": "error" }), 5),
+        (of("r"), 4),
+        (json!({ "result": "ok" }), 1),
+        (json!({ "status": 200 }), 490),
+    ];
+    assert_eq!(failures(&alert, &records, json!({ "status": "FIRING", "value": 0.5 })), [""; 0]);
+    let of_logs = Fleet { log_metric: Some("r".into()), ..Fleet::default() };
+    assert_eq!(failures_in(&of_logs, &alert, &records, json!({ "status": "SAFE", "value": 0.01 })), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "its lines count")]
+fn the_lines_of_an_unrelated_log_add_to_no_total() {
+    let records = [(of("r"), 20), (json!({ "status": 200 }), 500)];
+    let found = failures(&alert("sum(rate(r[1m])) > 100"), &records, json!({ "status": "SAFE" }));
+    assert_eq!(found, [""; 0], "its lines count");
 }
