@@ -437,6 +437,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the past is taken for whole")]
+    fn a_source_that_begins_to_read_more_leaves_a_gap_in_the_past() {
+        let named =
+            |name: &str| Notice { source: name.into(), reads: Some(name.into()), ..notice(State::Up) };
+        let mut sources = Sources::default();
+        sources.hear(Tick(1_000), named("a"), None, false);
+        let missed = sources.hear(Tick(1_020), named("a b"), None, false).unwrap();
+        assert!(missed.from < Tick(1_000), "the past is taken for whole");
+    }
+
+    #[test]
     fn a_stated_age_needs_no_clock() {
         assert_eq!(Notice { age_ms: Some(1_000), ..notice(State::Up) }.age_ms(16_000), Some(1_000));
     }
