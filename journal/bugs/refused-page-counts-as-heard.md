@@ -1,14 +1,20 @@
 # A page that a proxy before Alertmanager refuses is lost if its incident ends first
 
-**Open.** Found by a tester of the connectors, with the script `alertmanager-refused-page-is-lost`. ff81bee6 has it too.
+**Partly fixed.** Found by a tester of the connectors, with the script `alertmanager-refused-page-is-lost`. ff81bee6 has it too.
 
-**How it shows.** For 22 s a proxy answered 403 to the requests that held one rule's alerts. An incident of 8 s within that was never notified. `SafezonePagesUndelivered` was open.
+**How it showed.** For 22 s a proxy answered 403 to the requests that held one rule's alerts. An incident of 8 s within that was never notified. `SafezonePagesUndelivered` was open.
 
-**Cause.** Once a refused request has been sent again in parts, all of its alerts count as heard of, the refused ones too.
+**Cause.** Once a refused request had been sent again in parts, all of its alerts counted as heard of, the refused ones too.
 
-**What failed.** A refused alert stayed unheard of for 15 minutes, and went with each second's repeats. That passed the script. But a tester of the fix had a firewall refuse 30 made-up keys, with the scene `waf`.
-Long after those had recovered, every request was split, 48 times a second. Real customers' resolutions shared the part that was given up, so their pages stayed open, and another rule's page came after 6 s. A visitor can cause that, so the fix was undone.
+**Fix.** An incident that ends before any replica has taken its page is set aside. It is tried in requests that hold nothing else but the like of other rules, four times a second, and resolves once it has been shown.
+While an incident goes on, it goes with the repeats as before. The store has a refused incident as heard, since only 5,000 resolutions of a rule can pass one that it has as unheard.
 
-**What is left to try.** Refused alerts could go in requests of their own, a few a second.
+**What failed.** At first a refused alert went with each second's repeats for 15 minutes after its end. A tester of that fix had a firewall refuse 30 made-up keys, with the scene `waf`.
+Long after those had recovered, every request was split, 48 times a second. Real customers' resolutions shared the part that was given up, so their pages stayed open, and another rule's page came after 6 s. That fix was undone.
 
-**Test.** `an_incident_whose_page_was_refused_until_its_end_still_fires_at_alertmanager` is expected to fail.
+**Tests.** `an_incident_whose_page_was_refused_until_its_end_still_fires_at_alertmanager`, and `paging/tests/refusals.rs`.
+
+**Cost.** Keys that are refused for good cost up to 12 small requests a second for 15 minutes after their end, and keep `SafezonePagesUndelivered` open as long. A real page that is set aside takes turns with them.
+
+**What is left.** A visitor can make up such keys, so only 10,000 of a rule are kept, and only for those 15 minutes. A new leader does not know which were refused, as that would need a new note in the store.
+`an_incident_whose_page_is_refused_is_shown_by_the_next_leader` is expected to fail.

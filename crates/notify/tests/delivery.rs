@@ -597,9 +597,8 @@ async fn an_alert_that_alertmanager_refuses_holds_up_no_other() {
     timeout(10 * PATIENCE, paged).await.expect("the other rule is paged");
 }
 
-/// See journal/bugs/refused-page-counts-as-heard.md. A proxy refuses the page, as long as that fires, for a minute.
+/// A proxy refuses the page, as long as that fires, for a minute.
 #[tokio::test]
-#[should_panic(expected = "only its resolution gets through")]
 async fn an_incident_whose_page_was_refused_until_its_end_still_fires_at_alertmanager() {
     let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
     let ((sender, mut taken), refusals) = (mpsc::unbounded_channel(), Arc::new(AtomicU64::new(0)));

@@ -140,11 +140,13 @@ impl<S: Source> Informer<'_, S> {
             let storms = session.storms_of(alerts.iter());
             self.reword_storms(&alerts, &storms, &mut storm_sizes);
             match send(self.to, session, &alerts, &over, &storms).await {
-                Ok(refused) => {
+                Ok([taken, refused]) => {
                     let was_quick = began.elapsed() < TIMEOUT / 2;
                     session.quietly(|paging| {
-                        paging.feed().note_answer(self.nth, self.now_ms(), &alerts, was_quick)
+                        paging.feed().note_answer(self.nth, self.now_ms(), &taken, was_quick);
+                        paging.feed().note_refused(self.nth, self.now_ms(), &refused);
                     });
+                    let refused = refused.len();
                     last_refusal = (refused > 0).then(|| (Instant::now(), refused)).or(last_refusal);
                     last_refusal.take_if(|(at, _)| at.elapsed() > REFUSAL_LASTS);
                     self.to.set_backlog((0, dropped.max(last_refusal.map_or(0, |(_, refused)| refused))));
@@ -224,7 +226,8 @@ impl<S: Source> Informer<'_, S> {
     }
 }
 
-/// Sends alerts, and gives how many were in requests that were refused. It fails if Alertmanager takes nothing just now.
+/// Sends alerts, and gives those in requests that were taken, and those in ones that were refused.
+/// It fails if Alertmanager takes nothing just now.
 ///
 /// A request that is refused for one alert in it must not be sent for ever, or it would hold up all the rest. So it is
 /// split until each part is of one rule. Alertmanager then keeps those of a part's alerts that are valid, but a proxy in
@@ -235,7 +238,7 @@ async fn send(
     alerts: &[Arc<Alert>],
     forgotten: &[Held],
     storms: &Storms,
-) -> Result<usize, Outcome> {
+) -> Result<[Vec<Arc<Alert>>; 2], Outcome> {
     const TOO_LARGE: u16 = 413;
     /// Enough to single out two alerts in a full request.
     const SPLITS_MAX: usize = 20;
@@ -244,17 +247,17 @@ async fn send(
         to.post(body, HeaderMap::new(), TIMEOUT, &session.fence, async { sleep(TIMEOUT).await })
     };
     match post(alerts, forgotten).await {
-        Outcome::Taken => return Ok(0),
+        Outcome::Taken => return Ok([alerts.to_vec(), Vec::new()]),
         Outcome::Refused(400..500) if post(&[], &[]).await == Outcome::Taken => {}
         outcome => return Err(outcome),
     }
     let mut by_rule = alerts.to_vec();
     by_rule.sort_by(|one, other| one.rule().cmp(other.rule()));
-    let (mut parts, mut refused, mut splits) = (vec![&by_rule[..]], 0, 0);
+    let (mut parts, mut taken, mut refused, mut splits) = (vec![&by_rule[..]], Vec::new(), Vec::new(), 0);
     while let Some(part) = parts.pop() {
         let is_mixed = part.first().map(|it| it.rule()) != part.last().map(|it| it.rule());
         match post(part, &[]).await {
-            Outcome::Taken => {}
+            Outcome::Taken => taken.extend_from_slice(part),
             Outcome::Refused(status)
                 if part.len() > 1 && (is_mixed || status == TOO_LARGE || splits < SPLITS_MAX) =>
             {
@@ -262,9 +265,9 @@ async fn send(
                 let (first, second) = part.split_at(part.len() / 2);
                 parts.extend([second, first]);
             }
-            Outcome::Refused(_) => refused += part.len(),
+            Outcome::Refused(_) => refused.extend_from_slice(part),
             outcome @ (Outcome::Unavailable | Outcome::TimedOut) => return Err(outcome),
         }
     }
-    Ok(refused)
+    Ok([taken, refused])
 }

@@ -27,6 +27,11 @@ const RECHECK_MS: u64 = 250;
 /// The most incidents of a rule that are recorded ahead of an earlier one.
 const AHEAD_MAX: usize = 5000;
 
+/// A visitor can make up keys that a proxy refuses for good. So only so many of a rule's incidents count as refused, and only
+/// for so long after their end.
+const REFUSED_MAX: usize = 10_000;
+const REFUSED_FOR_MS: u64 = 15 * 60 * 1000;
+
 /// For each rule, the id up to which Alertmanager has heard of all its incidents. It is saved for the next leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Heard {
@@ -68,6 +73,14 @@ struct Unheard {
     incidents: BTreeMap<Epoch, Showing>,
     /// How many of them are over.
     finished: usize,
+    /// Further ones, which have been refused. The store has them as heard, so that they hold back no other resolution.
+    refused: BTreeMap<Epoch, Showing>,
+}
+
+impl Unheard {
+    fn take(&mut self, id: Epoch) -> Option<Showing> {
+        self.incidents.remove(&id).inspect(|it| self.finished -= usize::from(it.resolved.is_some()))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -92,6 +105,14 @@ impl Hearing {
         let unheard = self.unheard.entry(alert.rule().to_owned()).or_default();
         if alert.may_have_ended() {
             unheard.incidents.remove(&id);
+            unheard.refused.remove(&id);
+        } else if let Some(refused) = unheard.refused.get_mut(&id) {
+            if alert.is_firing() {
+                *refused = Showing::of(alert);
+            } else {
+                (refused.resolved, refused.ended_unheard) = (Some(alert.clone()), true);
+            }
+            return alert.is_firing();
         } else if alert.is_firing() && !was_firing && !self.saved.has(alert.rule(), id) {
             unheard.incidents.entry(id).or_insert(Showing::of(alert));
         }
@@ -121,12 +142,37 @@ impl Hearing {
     /// Some replica has taken this.
     pub fn note_heard(&mut self, now_ms: u64, alert: &Alert) {
         let Some((unheard, id)) = self.unheard.get_mut(alert.rule()).zip(alert.incident_id()) else { return };
-        let Some(showing) = unheard.incidents.remove(&id) else { return };
-        unheard.finished -= usize::from(showing.resolved.is_some());
+        let Some(showing) = unheard.take(id).or_else(|| unheard.refused.remove(&id)) else { return };
         let ended_ms = showing.resolved.as_ref().and_then(|it| it.ends_at_unix_ms).unwrap_or(0);
         let waited_ms = ended_ms.saturating_sub(alert.starts_at_unix_ms.max(self.took_over_unix_ms));
         self.due.insert((now_ms + waited_ms.clamp(SHOWN_MIN_MS, SHOWN_MAX_MS), id));
         self.shown.insert(id, showing);
+    }
+
+    /// Some replica has refused this, and takes others.
+    pub fn note_refused(&mut self, now_ms: u64, alert: &Alert) {
+        let Some((unheard, id)) = self.unheard.get_mut(alert.rule()).zip(alert.incident_id()) else { return };
+        if unheard.refused.len() < REFUSED_MAX {
+            unheard.take(id).into_iter().for_each(|showing| _ = unheard.refused.insert(id, showing));
+        } else if !unheard.refused.contains_key(&id) {
+            self.note_heard(now_ms, alert);
+        }
+    }
+
+    /// This alert's page as it last fired, if that has only been refused and its incident is over.
+    pub fn ended_refused(&self, alert: &Alert) -> Option<&Arc<Alert>> {
+        let refused = self.unheard.get(alert.rule())?.refused.get(&alert.incident_id()?)?;
+        refused.resolved.as_ref().and(Some(&refused.firing))
+    }
+
+    /// Gives up the incidents that are still refused long after their end, and gives their resolutions.
+    pub fn give_up_refused(&mut self, now_ms: u64) -> Vec<Arc<Alert>> {
+        let since_unix_ms = (self.took_over_unix_ms + now_ms).saturating_sub(REFUSED_FOR_MS);
+        let is_old = |it: &Arc<Alert>| it.ends_at_unix_ms < Some(since_unix_ms);
+        let old = self.unheard.values_mut().flat_map(|unheard| {
+            unheard.refused.extract_if(.., |_, showing| showing.resolved.as_ref().is_some_and(is_old))
+        });
+        old.filter_map(|(_, showing)| showing.resolved).collect()
     }
 
     /// Takes the incidents that are being shown for unheard of.
@@ -202,6 +248,7 @@ impl Hearing {
             let own = self.unheard.remove(&rule).unwrap_or_default();
             unheard.incidents.extend(own.incidents);
             unheard.finished += own.finished;
+            unheard.refused.extend(own.refused);
             self.unheard.insert(rule, unheard);
         }
     }

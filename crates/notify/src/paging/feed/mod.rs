@@ -49,12 +49,28 @@ impl Feed {
         self.replicas[nth].next(now_ms)
     }
 
-    /// A replica has answered that request.
+    /// A replica has taken these of that request.
     pub fn note_answer(&mut self, nth: usize, now_ms: u64, alerts: &[Arc<Alert>], was_quick: bool) {
         if let Some(from_ms) = self.replicas[nth].duty.shows_from(now_ms) {
             alerts.iter().for_each(|alert| self.hearing.note_heard(from_ms, alert));
         }
         self.replicas[nth].note_answer(now_ms, alerts, was_quick);
+    }
+
+    /// It has refused these of that request. Those that fire go with the repeats. Those that ended before any replica took them
+    /// are tried in requests of their own, so that they spoil no other.
+    pub fn note_refused(&mut self, nth: usize, now_ms: u64, alerts: &[Arc<Alert>]) {
+        let replica = &mut self.replicas[nth];
+        replica.note_sent(now_ms, alerts);
+        for alert in alerts {
+            if let Some(from_ms) = replica.duty.shows_from(now_ms) {
+                self.hearing.note_refused(from_ms, alert);
+            }
+            self.hearing.ended_refused(alert).into_iter().for_each(|page| replica.set_aside(now_ms, page));
+        }
+        for resolved in self.hearing.give_up_refused(now_ms) {
+            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved, false));
+        }
     }
 
     /// A replica has restarted, or has begun to notify. What was sent before may have reached nobody.
@@ -86,6 +102,8 @@ impl Feed {
             self.forget(alert);
         } else if !self.replicas.is_empty() && self.hearing.lets_through(alert, was_firing) {
             self.replicas.iter_mut().for_each(|replica| replica.push(alert, is_old));
+        } else if let Some(page) = self.hearing.ended_refused(alert) {
+            self.replicas.iter_mut().for_each(|replica| replica.set_aside(0, page));
         }
     }
 

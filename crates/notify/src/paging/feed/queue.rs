@@ -27,6 +27,8 @@ pub(super) enum Stage {
     Closed,
     /// Its [`Pace`] holds back its opening or closing.
     Paced,
+    /// Its incident is over, and no replica has taken its page. That was last refused at its rank.
+    Refused,
     /// It may have ended long ago, and is sent only if the replica lists it. Its rank is 0 unless its incident says so.
     Withheld,
 }
@@ -160,7 +162,7 @@ impl Queue {
         let alert = alert.clone();
         match stage {
             Stage::Closed if place.0 <= asked_ms => self.make_news(&alert),
-            Stage::Withheld => self.put(&alert, Stage::Changed, 0),
+            Stage::Refused | Stage::Withheld => self.put(&alert, Stage::Changed, 0),
             _ => {}
         }
         self.entries

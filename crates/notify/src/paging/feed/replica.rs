@@ -23,12 +23,16 @@ const REPEAT_ONE_IN: usize = 5;
 /// A request with no more alerts than this does not time out for its size.
 const SMALL_REQUEST: usize = 50;
 
+/// After a page that was set aside has been refused again, the next is tried this much later.
+const REFUSED_PAUSE_MS: u64 = 250;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Replica {
     pub duty: Duty,
     /// By rule. The alerts about sites count as one rule with no name.
     queues: BTreeMap<String, Queue>,
     repeats_due_ms: u64,
+    refused_due_ms: u64,
     /// It has restarted, and has forgotten what it took before this.
     restarted_ms: u64,
     /// How many alerts a request may have, if a larger one has timed out.
@@ -47,6 +51,7 @@ impl Replica {
     }
 
     /// The news, the updates, and once a second what has gone longest without a repeat. In each, the rules take turns.
+    /// If none of those is due, each rule's next page that was [set aside](Self::set_aside).
     pub(super) fn next(&mut self, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
         self.queues.retain(|_, queue| {
             queue.keep_pace(now_ms);
@@ -63,6 +68,9 @@ impl Replica {
         news.extend(updates);
         news.truncate(room);
         if now_ms < self.repeats_due_ms {
+            if news.is_empty() && now_ms >= self.refused_due_ms {
+                news = in_turns(room, self.queues.values().map(|queue| queue.at(Stage::Refused).take(1)));
+            }
             news.sort_by_key(|alert| !alert.is_firing());
             return (!news.is_empty()).then_some(news);
         }
@@ -81,7 +89,22 @@ impl Replica {
         self.duty.note_answer(now_ms);
         let grown = self.room.map(|room| if was_quick { 2 * room } else { room + 1 });
         self.room = grown.filter(|room| *room < ALERTS_PER_REQUEST);
+        self.note_sent(now_ms, alerts);
+    }
+
+    /// These are no longer news.
+    pub(super) fn note_sent(&mut self, now_ms: u64, alerts: &[Arc<Alert>]) {
         alerts.iter().for_each(|alert| self.with_queue(&alert.labels, |it| it.note_taken(now_ms, alert)));
+    }
+
+    /// Keeps out of all other requests the page of an incident that is over, and that was last refused at this time.
+    pub(super) fn set_aside(&mut self, refused_ms: u64, page: &Arc<Alert>) {
+        self.refused_due_ms = self.refused_due_ms.max(refused_ms + REFUSED_PAUSE_MS);
+        self.with_queue(&page.labels, |queue| {
+            if queue.stage_of_this(page).is_some() {
+                queue.put(page, Stage::Refused, refused_ms);
+            }
+        });
     }
 
     /// A request has failed, so the next has the repeats that this one may have had.

@@ -7,6 +7,7 @@ mod incidents;
 mod lacks;
 mod pace;
 mod random;
+mod refusals;
 mod repeats;
 mod side_by_side;
 mod turns;
