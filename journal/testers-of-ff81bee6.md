@@ -159,6 +159,6 @@ None is traced, and none has a test. Many were seen once, at ff81bee6 or 93567da
 
 | Where | Only read in the code |
 |---|---|
-| Receivers | The pager is given cuts without their inputs, so it never takes a rule for judged after a restore. An incident that opens much later in that term may then adopt a page that is still open, and notify nobody. Two webhooks of one origin share one `SafezonePagesUndelivered`. `SafezoneStandby` under a fleet's former name is not lifted. A lost disk under an older ticket only rewords that |
+| Receivers | Two webhooks of one origin share one `SafezonePagesUndelivered`. `SafezoneStandby` under a fleet's former name is not lifted. A lost disk under an older ticket only rewords that |
 | The store | A coordinator could shun a peer's new process by a stale view, which two runs did not show |
 | What is shown | Under a leader of ff81bee6, a new standby has no `partial_ticks` |

@@ -2,13 +2,13 @@
 //! So there its page adopts the id that Alertmanager still holds open. It names its own in an annotation, so that the
 //! adoption lasts as long as the page does, whatever becomes of the notes.
 //!
-//! An open page notifies nobody again, so a new incident must not adopt one. Only an incident that opens as soon as its rule
-//! is judged again can have been going on.
+//! An open page notifies nobody again, so a new incident must not adopt one. A SAFE resolves a page that is over, but beside
+//! missing sites that stays open. An incident is then new if it opens well after its rule was first judged without them.
 
 use std::collections::{HashMap, HashSet};
 
 use safezone_protocol::timing::PROMISE_MS;
-use safezone_protocol::{Change, Epoch, Incident, Phase};
+use safezone_protocol::{Change, Epoch, Incident, Phase, Reason, SiteId, Status};
 use safezone_rules::Rule;
 
 use crate::labels::{FLEET, INCIDENT};
@@ -22,6 +22,29 @@ pub(super) enum Former {
     Lost(Incident),
 }
 
+/// What a finding beside missing sites was made without, and by which versions of the rules and the fleet.
+#[derive(Clone, Debug)]
+struct Basis {
+    missing: Vec<SiteId>,
+    versions: (u64, u64),
+}
+
+impl Basis {
+    fn of(change: &Change) -> Option<Self> {
+        let Status::Uncertain { reason: Reason::MissingSites, missing, partial: Some(found) } =
+            &change.status
+        else {
+            return None;
+        };
+        Some(Self { missing: missing.clone(), versions: (change.rules_version, found.cut.fleet_version) })
+    }
+
+    /// Whether it could show no failure that an `earlier` one could not.
+    fn adds_nothing_to(&self, earlier: &Self) -> bool {
+        self.versions == earlier.versions && earlier.missing.iter().all(|site| self.missing.contains(site))
+    }
+}
+
 /// Which pages may adopt which ids. It lasts for one term.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Adoptions {
@@ -29,8 +52,8 @@ pub(super) struct Adoptions {
     lost_before: Option<Epoch>,
     /// Whether it is known to have. A page that it has as held may then have been open ever since.
     pub is_loss_proved: bool,
-    /// When each rule had its first finding since.
-    judged_ms: HashMap<String, u64>,
+    /// For each rule that is being judged beside missing sites, on what basis, and since when nothing has added to that.
+    judged: HashMap<String, (Basis, u64)>,
     /// The incidents that can have been going on, each with the id in Alertmanager of the stored page that it replaced.
     heirs: HashMap<Epoch, Option<Epoch>>,
     /// The ids of the stored pages that Alertmanager has listed.
@@ -52,21 +75,36 @@ impl Adoptions {
 
     /// Takes in any change.
     pub fn note(&mut self, change: &Change) {
-        let is_since = self.lost_before.is_some_and(|start| change.epoch >= start);
-        let has_finding = || change.status.decision().is_some_and(|it| !it.cut.inputs.is_empty());
-        if is_since && has_finding() && !self.judged_ms.contains_key(&change.rule) {
-            self.judged_ms.insert(change.rule.clone(), change.at_unix_ms);
+        if !change.group.is_empty() || self.lost_before.is_none_or(|start| change.epoch < start) {
+            return;
         }
+        let since_ms = self.judged_since_ms(change).unwrap_or(change.at_unix_ms);
+        self.judged.remove(&change.rule);
+        self.judged.extend(Basis::of(change).map(|basis| (change.rule.clone(), (basis, since_ms))));
     }
 
-    /// A page has opened, perhaps in place of another.
-    pub fn note_opened(&mut self, page: &Alert, replaced: Option<&Alert>, rule: &Rule, lease_ms: u64) {
-        let (Some(start), Some(id)) = (self.lost_before, page.incident_id()) else { return };
+    /// Since when its rule has been judged on all that this change rests on, if sites are missing.
+    fn judged_since_ms(&self, change: &Change) -> Option<u64> {
+        let (earlier, since_ms) = self.judged.get(&change.rule)?;
+        Basis::of(change)?.adds_nothing_to(earlier).then_some(*since_ms)
+    }
+
+    /// A change has opened an incident, perhaps in place of another's page.
+    pub fn note_opened(&mut self, change: &Change, replaced: Option<&Alert>, rule: &Rule, lease_ms: u64) {
+        let (Some(start), Some(Incident { id, started_at_unix_ms, .. })) =
+            (self.lost_before, change.incident)
+        else {
+            return;
+        };
         let longest_wait_ms = rule.for_ms + rule.for_ms.min(lease_ms).max(PROMISE_MS);
         let is_prompt =
-            self.judged_ms.get(&rule.name).is_none_or(|ms| page.starts_at_unix_ms <= ms + longest_wait_ms);
-        let is_elsewhere = replaced.and_then(|it| it.incident).is_some_and(|it| it.phase == Phase::Held);
-        if id >= start && is_prompt && (!is_elsewhere || self.is_loss_proved) {
+            self.judged_since_ms(change).is_none_or(|ms| started_at_unix_ms <= ms + longest_wait_ms);
+        // A page that has been found across in this term is not held on a backup's word.
+        let is_elsewhere = replaced.is_some_and(|page| {
+            page.incident.is_some_and(|it| it.phase == Phase::Held)
+                && (page.evidence.epoch >= start || !self.is_loss_proved)
+        });
+        if id >= start && is_prompt && !is_elsewhere {
             self.heirs.insert(id, replaced.and_then(Alert::id_in_alertmanager));
         }
     }
@@ -109,7 +147,7 @@ impl Adoptions {
 
     /// Takes in those of other rules.
     pub fn absorb(&mut self, other: Self) {
-        self.judged_ms.extend(other.judged_ms);
+        self.judged.extend(other.judged);
         self.heirs.extend(other.heirs);
     }
 }

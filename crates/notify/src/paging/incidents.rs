@@ -163,7 +163,7 @@ impl Incidents {
                 let page = Alert::of_incident(rule, &self.tables, &change.group, incident, evidence.clone());
                 let page = Arc::new(Alert { fleet: book.fleet.clone(), ..page });
                 let lease_ms = self.rules.as_ref().map_or(0, |(set, _)| set.lease_ms());
-                book.adoptions.note_opened(&page, over.last().map(Arc::as_ref), rule, lease_ms);
+                book.adoptions.note_opened(change, over.last().map(Arc::as_ref), rule, lease_ms);
                 if page.may_have_ended() { book.update(page) } else { book.announce(page) }
             }
         }

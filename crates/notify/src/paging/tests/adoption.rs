@@ -97,6 +97,39 @@ fn an_incident_that_begins_after_a_loss_of_the_store_adopts_no_page_that_was_lef
 }
 
 #[test]
+fn an_incident_keeps_its_page_although_its_site_returns_long_after_a_loss_of_the_store() {
+    for (mut alertmanager, mut world, id) in after_each_loss() {
+        world.publish_as(AlertId::of_rule(&id.rule), "partly-safe");
+        alertmanager.run(&mut world, 60);
+        world.publish_as(id, "replaced-with-all");
+        assert_eq!(alertmanager.run(&mut world, 5), ["firing"]);
+    }
+}
+
+#[test]
+fn a_failure_elsewhere_pages_although_the_held_incident_has_gone_on_through_a_restore() {
+    for (mut alertmanager, mut world, id) in after_each_loss() {
+        world.prove_restore(true);
+        world.publish_as(id.clone(), "replaced-with-all");
+        alertmanager.run(&mut world, 5);
+        world.publish_as(id.clone(), "held");
+        assert_eq!(alertmanager.run(&mut world, 1), ["firing"]);
+        world.publish_as(id, "replaced");
+        assert_eq!(alertmanager.run(&mut world, 5), ["firing", "firing", "resolved"]);
+    }
+}
+
+/// See journal/bugs/restore-swallows-a-failure-elsewhere.md.
+#[test]
+#[should_panic(expected = "the new failure notifies nobody")]
+fn a_failure_elsewhere_pages_although_it_begins_during_a_restore() {
+    let (mut alertmanager, mut world, id) = after_each_loss().next().unwrap();
+    // The site at fault is still missing.
+    world.publish_as(id, "replaced");
+    assert_eq!(alertmanager.run(&mut world, 5), ["firing", "firing"], "the new failure notifies nobody");
+}
+
+#[test]
 fn an_incident_adopts_no_id_that_alertmanager_has_seen_resolve() {
     for (mut alertmanager, mut world, id) in after_each_loss() {
         let (resolved, _) = alertmanager.open.pop_first().unwrap();

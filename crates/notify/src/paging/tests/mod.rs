@@ -21,8 +21,8 @@ use std::time::Duration;
 use proptest::prelude::*;
 use safezone_protocol::store::{AlertState, Fleet, Maintenance, Rules, Stored};
 use safezone_protocol::{
-    AlertId, Caveat, Change, CoordinatorId, Cut, Decision, Group, Incident, InputHealth, Inputs, LogId, Mode,
-    Phase, RecentInput, RuleView, SiteView, Status, Term, Tick, View,
+    AlertId, Caveat, Change, CoordinatorId, Cut, Decision, Group, Incident, InputHealth, Mode, Phase,
+    RecentInput, RuleView, SiteView, Status, Term, Tick, View,
 };
 use safezone_rules::RuleSet;
 use safezone_zones::Undefined;
@@ -39,9 +39,9 @@ fn rules(rule_tail: &str) -> Arc<RuleSet> {
     Arc::new(RuleSet::parse(&format!("{fields}\n{rule}\n{rule_tail}")).unwrap())
 }
 
+/// The pager is given cuts without their inputs.
 fn decision(across: bool) -> Decision {
-    let inputs = [1, 2].map(|site| Inputs { site: SiteId(site), log: LogId(9), span: None }).into();
-    let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, inputs, ..Cut::default() });
+    let cut = Arc::new(Cut { tick: Tick(7), fleet_version: 1, ..Cut::default() });
     Decision { value: Some(if across { 0.25 } else { 1.0 }), across, cut, ..Decision::default() }
 }
 
@@ -50,7 +50,7 @@ fn status(status_name: &str) -> Status {
         |partial| Status::Uncertain { reason: Reason::MissingSites, missing: vec![SiteId(0)], partial };
     match status_name {
         "safe" => Status::Safe(decision(false)),
-        "firing" => Status::Firing(decision(true)),
+        "firing" | "replaced-with-all" => Status::Firing(decision(true)),
         "uncertain" | "unknown" => uncertain(None),
         "partly-safe" | "held" | "partly-over" => uncertain(Some(decision(false))),
         "partly-across" | "replaced" => uncertain(Some(decision(true))),
@@ -66,7 +66,7 @@ fn commit(stored: &mut Stored, id: AlertId, at_unix_ms: u64, status: Status, ste
     let new = Incident { id: stored.epoch, started_at_unix_ms: at_unix_ms, ..Incident::opening_at(Tick(0)) };
     let in_phase = |phase| live.map(|it| it.in_phase(phase));
     let incident = match step {
-        "replaced" => Some(new),
+        "replaced" | "replaced-with-all" => Some(new),
         "held" => in_phase(Phase::Held),
         "unknown" => in_phase(Phase::Unknown),
         _ if step == "partly-over" || matches!(status, Status::Safe(_)) => in_phase(Phase::Ended),

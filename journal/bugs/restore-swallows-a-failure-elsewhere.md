@@ -1,0 +1,22 @@
+# After a restore, a failure elsewhere notified nobody
+
+**Partly fixed.** A tester saw the cause in the code, and a developer of the pager showed it on real processes. ff81bee6 has the same code.
+
+**How it showed.** One site's failure had paged, and the store was wiped or put back from a backup. That site died, before or after the restore. Ten seconds later another site failed.
+The API had a new incident, but Alertmanager notified nobody, since that incident had [adopted the id](../lost-memory.md) of the open page. With no restore it notified. That could happen for the rest of the term.
+
+**Cause.** Only an incident that opened soon after its rule's first finding was to adopt an id. A finding counted if its cut had inputs, but the pager is given cuts without them. So none ever counted. The unit tests' cuts had inputs.
+Also, once a restore was proved, any held page could be adopted, even one that this leader had itself found across and then held.
+
+**Fix.** An incident adopts nothing if its rule has been judged without the same sites, and by the same rules and fleet, for longer than the incident takes to open. Nor does one that replaces a held page which was found across in this term.
+
+**Not chosen.** Counting from the rule's first finding, as was meant. An incident would then page again whenever its site returned a few seconds after the others, or its rule was put back later. Neither does today.
+
+**Tests.** `an_incident_that_begins_after_a_loss_of_the_store_adopts_no_page_that_was_left_open`, whose cuts now lack their inputs too, and `a_failure_elsewhere_pages_although_the_held_incident_has_gone_on_through_a_restore`.
+`an_incident_keeps_its_page_although_its_site_returns_long_after_a_loss_of_the_store` has the opposite case.
+
+**Cost.** Beside a missing site, an incident that went on through a restore notifies again if it is slow to show, as in a storm whose last keys are found seconds after the first.
+
+**What is left.** Nobody knows which site was at fault for a page that the store has forgotten. So a failure elsewhere still joins it in the first seconds, or just after an edit or a site's return.
+Only the rule's own status dates its findings, so a region's incident joins it at any time while other regions lack sites too.
+`a_failure_elsewhere_pages_although_it_begins_during_a_restore` is expected to fail.
