@@ -1,4 +1,4 @@
-# A page whose request failed can come again after more than 1,000 others
+# A page can come again after more than 1,000 others
 
 **Open.** Known as "Repeats past 1,000 ids". Found by the outside review of ff81bee6, by reading.
 
@@ -7,5 +7,9 @@
 **Why the sender cannot mend it.** It must try that page until it is answered, and must not hold back other groups' pages for it. If answers to that one page keep being lost, any number of others pass, however often progress is recorded.
 A receiver that keeps each alert's last id, as [the reference](../../docs/reference/webhooks.md) asks, is not affected.
 
-**Test.** `a_page_whose_answer_is_lost_comes_again_within_a_thousand_ids` is expected to fail.
-`checks/every_key.py --seed 41 --down` and the story `bystander_and_leader_die_in_a_storm` of `checks/stories.py` fail for it too.
+**After a restart of every coordinator.** The new leader cannot tell its store from a backup, so it [sends each open page again](coordinator-restart-pages-a-webhook-again.md) under its own id, however old that is.
+This is what `checks/every_key.py --seed 41 --down` and the story `bystander_and_leader_die_in_a_storm` of `checks/stories.py` fail for. In a record of the first, all five such repeats came just after the restart, 109 to 115 s after their pages.
+ff81bee6 passed those checks, since it gave each repeat a new id, for which every receiver paged again.
+Repeating only the last 1,000 would leave an older incident without a page, if the store is a backup and the receiver has had its resolution. That is worse, so it was not built.
+
+**Tests.** `a_page_whose_answer_is_lost_comes_again_within_a_thousand_ids` and `a_cold_start_repeats_no_page_after_a_thousand_others` are expected to fail.

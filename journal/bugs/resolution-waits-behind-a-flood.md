@@ -1,6 +1,6 @@
 # A customer's resolution can wait at a webhook behind a flood of its rule
 
-**Fixed.** Found by [the outside check](../outside-check-of-the-mirror.md). The status and the stream are right. The guarantees call it wrong, since the page resolves over a lease late.
+**Partly fixed.** Found by [the outside check](../outside-check-of-the-mirror.md). The status and the stream are right. The guarantees call it wrong, since the page resolves over a lease late.
 
 **How it shows.** In `checks/every_key.py --down` at `f51799ce`, floods of made-up keys made 23,000 pages, and the receiver took 10 to 1,000 a second.
 One real key's incident ended just after a takeover. Its page was still open when the run ended, 80 s later.
@@ -10,6 +10,13 @@ A real key that begins to fire in the same cut as a flood waits likewise: 19 s w
 They then all leave in order, although the receiver holds few of them open.
 
 **The fix.** New incidents, the ends of open pages and the backlog [take turns](../pages-in-a-storm.md#taking-turns), and a group that stands out from a flood is no part of it.
-A customer that is no larger than the flood's keys, and changes in the same cut, still queues with them.
 
 **Tests.** The story `resolution_goes_past_a_flood_that_ends_with_it` in `checks/stories.py`, and `paging/tests/turns.rs`.
+
+**What is left.** A customer that is no larger than the flood's keys, and changes in the same cut, still queues with them. Under a rule for silence every key has no records, so none stands out.
+`checks/every_key.py --seed 41 --down` showed it at `408d672c`. A customer fell silent in one cut with 2,700 made-up keys, and was forgotten in one with 2,850.
+The flood made 36,000 pages, and the receiver took about 330 a second. The customer's page came after 21 s, and its resolution had not come 37 s after the incident's end, when the run stopped.
+It takes a real key in those very cuts, so runs of one seed differ.
+
+No fix was built. No order can favour one of keys that look alike. Sending each end right after its page would close it sooner, but would halve the rate at which a storm's new pages leave.
+`a_silent_customer_resolves_before_the_backlog_of_a_flood_that_is_forgotten_with_it` is expected to fail.

@@ -168,3 +168,18 @@ fn a_page_whose_answer_is_lost_comes_again_within_a_thousand_ids() {
     world.settle();
     taken(&world);
 }
+
+/// See journal/bugs/repeats-past-a-thousand-ids.md.
+#[test]
+#[should_panic(expected = "+plain came again after 1201 ids")]
+fn a_cold_start_repeats_no_page_after_a_thousand_others() {
+    let mut world = World::new(Bounds::default());
+    world.turn("plain", 0..1);
+    world.settle();
+    world.commit_together("keyed", 0..1200);
+    world.settle();
+    world.stop_for_long();
+    world.restate();
+    world.settle();
+    taken(&world);
+}

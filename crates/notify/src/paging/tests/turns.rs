@@ -25,6 +25,18 @@ fn a_customer_that_changes_in_one_cut_with_a_flood_pages_and_resolves_before_it(
     assert_eq!(next_pages(&mut world, 1), ["-keyed 1500"]);
 }
 
+/// See journal/bugs/resolution-waits-behind-a-flood.md.
+#[test]
+#[should_panic(expected = "it waits for the flood")]
+fn a_silent_customer_resolves_before_the_backlog_of_a_flood_that_is_forgotten_with_it() {
+    let mut world = World::new(Bounds::default());
+    (0..2).for_each(|_| world.commit_together("keyed", 0..1000));
+    let pages = Vec::from_iter((0..9).flat_map(|_| next_pages(&mut world, 100)));
+    let has = |page: &str| pages.iter().any(|it| it == page);
+    assert!(has("+keyed 300"));
+    assert!(has("-keyed 300"), "it waits for the flood");
+}
+
 #[test]
 fn neither_new_incidents_nor_a_mass_recovery_nor_a_storm_keep_the_others_from_a_webhook() {
     let mut world = World::new(Bounds::default());
