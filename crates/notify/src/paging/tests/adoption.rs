@@ -230,3 +230,14 @@ fn an_incident_that_goes_on_through_a_loss_of_the_store_is_one_page_although_its
     world.publish_as(id, "replaced");
     assert_eq!(alertmanager.run(&mut world, 5), ["firing"], "it has paged again");
 }
+
+/// See journal/bugs/adopted-page-is-shown-for-2-s-again.md.
+#[test]
+#[should_panic(expected = "its resolution waits")]
+fn an_adopted_page_resolves_as_soon_as_its_incident_ends() {
+    let (mut alertmanager, mut world, id) = after_each_loss().next().unwrap();
+    world.publish_as(id.clone(), "replaced");
+    assert_eq!(alertmanager.run(&mut world, 1), ["firing"]);
+    world.publish_as(id, "safe");
+    assert_eq!(alertmanager.run(&mut world, 1), ["firing", "resolved"], "its resolution waits");
+}
