@@ -7,68 +7,133 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Open
 
+- [A site that is added blinds low totals](added-site-blinds-low-totals.md)
+- [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
+- [A cluster of Alertmanagers pages again after each resolution](alertmanager-replicas-page-again-after-each-resolution.md)
+- [Another team's short window dropped a rule's timeouts](another-teams-short-window-drops-records.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
-- [Two servers with one host name are one source](cloned-servers-are-one-source.md)
+- [A resolution that was waiting in a backup ended a later incident](backup-repeats-a-resolution.md)
+- [Some bulk work was done outside the budget of the leader's step](bulk-work-escapes-the-steps-budget.md)
+- [Two servers with one host name were one source](cloned-servers-are-one-source.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
+- [`copytruncate` to an unknown place lost the lines of a stop in silence](copytruncate-of-an-empty-log-loses-lines.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
+- [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
+- [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
+- [`scrape` took a failed exporter for up if it still declared its metric](declared-metric-hides-an-outage.md)
+- [The default check of ages hid timeouts](default-age-hides-timeouts.md)
+- [After a clone was believed, its site can be doubted for longer than is promised](doubt-after-a-duplicate-lasts-too-long.md)
 - [An edit of a setting put thousands of firing keys in doubt for a moment](edit-of-a-setting-doubts-firing-keys.md)
+- [`explain` could lack a batch that had just been acknowledged](explain-lacks-a-batch-just-acknowledged.md)
 - [Three kinds of failover take over 3 s](failovers-that-take-over-3-s.md)
+- [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
+- [After a flood, old customers that begin to fail never fire](flood-elsewhere-hides-old-hosts.md)
+- [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](forgotten-alert-that-no-site-remembers-is-safe.md)
+- [After a restore, a page that had opened since the backup resolved while its failure went on](forgotten-page-resolves-on-a-safe-that-lacks-input.md)
+- [A healthy customer paged because a full site had turned its records away](full-site-pages-a-healthy-customer.md)
+- [A gap pages a comparison of two windows](gap-pages-a-comparison-of-windows.md)
+- [HAProxy's lines with long URLs are rejected](haproxy-lines-with-long-urls-are-rejected.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
+- [Importing one more alert could restart every wait](import-of-another-alert-restarts-every-wait.md)
+- [An imported comparison with the past paged until there was a past](imported-surge-pages-everyone-for-a-whole-offset.md)
 - [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
-- [A takeover starts `keep_firing_for` again](keep-firing-outlasts-a-takeover.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
+- [A key that finds room stays UNCERTAIN for longer than the guarantees allow](key-that-found-room-waits-out-its-for.md)
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
 - [A keyed sum resolves without a dead site's part](keyed-sum-resolves-without-a-dead-sites-part.md)
+- [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [Under packet loss, a large fleet has more late changes than the 1% that may be](large-fleets-are-late-under-loss.md)
+- [Input that was all late passed for strays after a fall in traffic](late-input-passes-for-strays.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A change is late if the leader loses a store that is slow](leader-loses-a-slow-store.md)
-- [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
-- [New `decimals` on a `by` field page every firing key again](new-decimals-of-a-key-page-again.md)
-- [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
-- [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
-- [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
-- [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
-- [Rare seeds give a wrong page or status](rare-wrong-pages.md)
-- [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
-- [After a restore, a key pages by a limit that had been loosened](restored-row-pages-falsely.md)
-- [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
-- [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
-- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
-- [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
-- [A site on an empty disk forgets a dead source](wiped-site-forgets-a-dead-source.md)
-
-## Limits
-
-- [After a clone was believed, its site can be doubted for longer than is promised](doubt-after-a-duplicate-lasts-too-long.md)
-- [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)
-- [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](forgotten-alert-that-no-site-remembers-is-safe.md)
-- [A key that finds room stays UNCERTAIN for longer than the guarantees allow](key-that-found-room-waits-out-its-for.md)
 - [A leader whose `POST` alone fails at a webhook is replaced late](leader-whose-posts-fail-is-replaced-late.md)
 - [A log format's last variable took in the rest of the line](log-format-last-variable-takes-the-rest.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](long-outage-doubts-a-new-wait.md)
+- [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
+- [Maintenance parts a status from its page](maintenance-parts-a-status-from-its-page.md)
+- [A restart on maintenance starts `for` again](maintenance-restarts-a-wait.md)
+- [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
+- [New `decimals` on a `by` field page every firing key again](new-decimals-of-a-key-page-again.md)
+- [A site on a new disk ends the page of a slight failure](new-disk-ends-a-slight-failure.md)
+- [A site's new disk hides a new key's failure elsewhere](new-disk-hides-a-new-keys-failure.md)
+- [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
+- [A new rule waits two minutes on steady records](new-rule-waits-two-minutes-on-steady-records.md)
+- [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
+- [A new site was SAFE over records that its old seed file had not weighed](old-seed-file-weighs-records-otherwise.md)
+- [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
+- [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
+- [An outage pages late, or not at all, if stray lines go on](outage-beside-stray-lines-pages-late.md)
+- [An outage beside stray lines paged nobody](outage-beside-strays-is-never-paged.md)
+- [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
+- [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
+- [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
+- [A page outlives its rule's last site](page-outlives-its-rules-last-site.md)
+- [Other rules' pages were late if the leader was lost in a flood](pages-are-late-in-a-flood.md)
+- [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
+- [A paused site paged as it returned](paused-site-pages-as-it-returns.md)
 - [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
+- [Rare seeds give a wrong page or status](rare-wrong-pages.md)
+- [A page that a proxy before Alertmanager refuses is lost if its incident ends first](refused-page-counts-as-heard.md)
+- [A site that rejected every record resolved its page](rejected-records-resolve-a-page.md)
+- [Renaming a site at fault pages again](renamed-site-pages-again.md)
+- [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
 - [With `--retire-on-stop`, a restart of a shipper paged a low total](restart-with-retire-on-stop-pages.md)
+- [A restart withholds the page of a real fall](restart-withholds-a-real-fall.md)
+- [A finding can be late if the majority returns with a coordinator that cannot read the store](restart-without-the-store-delays-the-majority.md)
+- [A restored store was SAFE over sites that had been replaced](restore-is-safe-over-sites-that-were-replaced.md)
+- [A backup from during an incident makes the finished alert fire again](restore-revives-finished-alert.md)
+- [After a restore, a page whose labels have since been edited is repeated, and is not resolved](restore-strands-a-relabelled-page.md)
+- [After a restore, a key pages by a limit that had been loosened](restored-row-pages-falsely.md)
+- [After etcd was restored, every finished incident paged again](restored-store-replays-pages.md)
+- [The runbook's way to restore the fleet paged for healthy regions](restoring-labels-pages.md)
+- [What a metric gained while it was off the page counted as a surge](scrape-counts-an-outage-as-a-surge.md)
 - [`scrape` silently dropped a first count as another collector recovered](scrape-drops-a-count-as-another-collector-recovers.md)
+- [A metric's first burst was dropped](scrape-drops-a-metrics-first-burst.md)
+- [A metric that expired left its source down for good](scrape-is-down-for-good-once-a-metric-expires.md)
+- [A `scrape` that started in its exporter's outage was up](scrape-that-starts-in-an-outage-is-up.md)
+- [A second `tail` of one log leaves an entry that blinds the site](second-tail-leaves-a-phantom.md)
+- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
-- [A webhook that takes over a second no longer gets one page at a time](slow-webhook-gets-several-requests.md)
+- [A restart pages before the shipper has caught up](site-restart-pages-before-its-shipper-catches-up.md)
+- [A clock that NTP slewed quickly made a site missing, or moved the fleet's time](slewing-clock-makes-a-healthy-site-missing.md)
+- [The second Alertmanager pages an ended incident again, and never resolves it](standby-alertmanager-pages-again-and-never-resolves.md)
+- [A start on a fast clock piled a site's records into one tick](start-on-a-fast-clock-piles-records-into-one-tick.md)
+- [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
+- [A stopped `scrape` paged for a drop in traffic](stopped-scrape-raises-a-page.md)
+- [A dead `tail` left its rules SAFE](stopped-tail-leaves-a-rule-safe.md)
+- [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
+- [A webhook that slowed down in a storm had six pages queued before another rule's](storm-queues-before-another-rules-page.md)
+- [Stray lines beside rare batches keep a site UNCERTAIN](strays-beside-rare-batches-blind-a-site.md)
+- [A table keeps no room for its keys under a rule with two fields in `by`](table-keeps-no-room-under-two-fields.md)
+- [`tail` joins half a line, whose end was dropped, to the next line](tail-glues-a-dropped-half-line-to-the-next-line.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](tail-resends-a-rewritten-log.md)
+- [After a rotation with `extension`, `tail` sends another log too](tail-sends-another-log-after-an-extension-rotation.md)
+- [`tail` skipped a batch after a long stop, or a file with another's first 4 KiB](tail-skips-a-batch-after-a-long-stop.md)
+- [A takeover during a restart pages falsely](takeover-during-a-site-restart-pages-falsely.md)
+- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](two-edits-prolong-the-doubt-after-a-flood.md)
+- [An unrelated rule erased the gap of a `tail` that returned](unrelated-rule-erases-a-tails-gap.md)
+- [An unrelated `NAME_up 0` blinds a counter that has yet to count](unrelated-up-gauge-blinds-a-blank-counter.md)
+- [An upgrade from ff81bee6 pages falsely if a site is away](upgrade-beside-an-absent-site-pages.md)
+- [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
+- [A site on an empty disk forgets a dead source](wiped-site-forgets-a-dead-source.md)
+- [A wrong clock keeps a secured site from starting](wrong-clock-keeps-a-secured-site-from-starting.md)
+
+## Limits
+
+- [A webhook that takes over a second no longer gets one page at a time](slow-webhook-gets-several-requests.md)
 
 ## Fixed
 
 - [An accepted loss hid later damage to older segments](accepted-loss-hides-later-damage.md)
-- [A site that is added blinds low totals](added-site-blinds-low-totals.md)
-- [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
 - [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
-- [A cluster of Alertmanagers pages again after each resolution](alertmanager-replicas-page-again-after-each-resolution.md)
 - [Alertmanager calls a live page resolved 15 minutes after the coordinators are lost](alertmanager-resolves-pages-of-lost-coordinators.md)
 - [A page that Alertmanager takes just before it stops reaches nobody](alertmanager-restart-loses-a-fresh-page.md)
 - [A restart of Alertmanager just after a resolution swallowed it, and the next page too](alertmanager-restart-swallows-next-page.md)
 - [After Alertmanager had stalled, a finished alert stayed firing there and hid the next incident](alertmanager-stall-stops-corrections.md)
 - [A customer's page resolved when the last of its requests began to fail](all-failing-customer-is-safe.md)
-- [Another team's short window dropped a rule's timeouts](another-teams-short-window-drops-records.md)
 - [Some answers hid what they lacked](answers-hide-what-they-lack.md)
 - [A newer revocation list after an older one was ignored](appended-revocation-list-is-ignored.md)
 - [An Arrow decimal matched no category, and made a key of its own](arrow-decimal-is-other.md)
@@ -93,7 +158,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [In `backtest`, the rivals forgot that a rule fires when it had no value for a moment](backtest-rivals-forget-an-alert-in-a-lull.md)
 - [A backup from before a rollback passed for intact, and resolved a later incident](backup-from-before-a-rollback.md)
 - [A backup remembered a site as dead, and its next absence paged at once](backup-remembers-a-dead-site-and-pages.md)
-- [A resolution that was waiting in a backup ended a later incident](backup-repeats-a-resolution.md)
 - [A resolution that was waiting in a backup closed a page while its rule was UNCERTAIN](backup-resolves-while-uncertain.md)
 - [A mistake in one file of the credentials kept a revoked site in](bad-file-blocks-revocation.md)
 - [A bad first record lost every indented one after it](bad-first-record-rejects-all-indented-ones.md)
@@ -108,7 +172,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Two edits in a row forget a silent key that had no room](borrowed-table-forgets-a-silent-key.md)
 - [A clone that ran just after a link was reset leaves its rules in doubt](brief-clone-is-doubted-for-a-window.md)
 - [Absences in a row open or end pages on still data](brief-return-loses-what-was-known-of-a-site.md)
-- [Some bulk work was done outside the budget of the leader's step](bulk-work-escapes-the-steps-budget.md)
 - [A burn rate paged nobody while part of its window was unknown](burn-rate-is-mute-over-part-of-its-window.md)
 - [Calm keys were UNCERTAIN for a moment when a flooded rule stopped firing](calm-key-is-doubted-as-its-rule-stops-firing.md)
 - [A calm key kept a reason that was over, or was another region's](calm-key-keeps-a-stale-reason.md)
@@ -141,7 +204,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Crowds on the calls that take no turns delayed statuses and pages](crowds-that-take-no-turn.md)
 - [The cure for a full etcd freed nothing](cure-for-a-full-etcd-does-not-last.md)
 - [A formula that is not linear blamed the wrong sites](curved-formula-blames-wrongly.md)
-- [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
 - [A keyed rule's cut lacks batches after an upgrade and three edits](cut-lacks-batches-after-an-upgrade.md)
 - [A key's cut named batches that its value left out](cut-names-uncounted-batches.md)
 - [The cut of a window with an offset names batches that did not count](cut-of-an-offset-window-names-batches-that-did-not-count.md)
@@ -159,10 +221,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [The dashboard painted a time with no coordinator green](dashboard-paints-outage-safe.md)
 - [A dead bystander holds a page for good](dead-bystander-holds-a-page-for-good.md)
 - [Beside a site that has long been dead, a silent key's page never resolves](dead-bystander-keeps-a-silent-key-for-good.md)
-- [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
 - [A decimal comma split a number into the next column](decimal-comma-splits-into-the-next-column.md)
-- [`scrape` took a failed exporter for up if it still declared its metric](declared-metric-hides-an-outage.md)
-- [The default check of ages hid timeouts](default-age-hides-timeouts.md)
+- [An unrelated failure blinded a counter that had lost its series earlier](declared-counter-blinds-after-an-exporters-restart.md)
 - [A default of 0 holds back a silent key's page](default-of-zero-holds-back-a-silent-keys-page.md)
 - [A rule grouped by a field such as `3ds` never reached Alertmanager](digit-field-never-pages.md)
 - [A page for a drop in traffic resolved when the outage became total](drop-to-nothing-resolves.md)
@@ -202,6 +262,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [An excused site holds a page that its records do not call for](excused-bystander-holds-a-page.md)
 - [A site whose certificate has ended takes no records, and its rules stay SAFE](expired-site-stays-safe.md)
 - [`explain` divided a shortened rate by the whole window](explain-divides-a-shortened-rate-by-the-whole-window.md)
+- [A collector that had always failed hid the failure of its whole exporter](failed-collector-hides-an-exporters-failure.md)
 - [After a renewal that failed, `certs list` showed dates that no certificate had](failed-renew-shows-new-dates.md)
 - [A page that failed could be tried again without any pause, and hold up its rule for good](failing-page-is-tried-without-a-pause.md)
 - [A failure elsewhere can page nobody while an incident waits for its site](failure-elsewhere-is-swallowed.md)
@@ -213,7 +274,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Made-up keys make every site drop its link until a restart](firing-names-cut-every-link.md)
 - [An interrupted first start stopped every later one](first-start-spoils-store.md)
 - [A first `tail` sent the archives in an `olddir`](first-tail-sends-the-olddirs-archives.md)
-- [After a flood, old customers that begin to fail never fire](flood-elsewhere-hides-old-hosts.md)
 - [A flood in waves made hundreds of its site's old customers fire late](flood-in-waves-takes-the-names-of-old-keys.md)
 - [A flood that fails in waves kept old customers of its site from firing](flood-in-waves-takes-the-room-of-old-keys.md)
 - [A flood of long keys could take all of a site's memory](flood-of-long-keys-takes-a-sites-memory.md)
@@ -235,7 +295,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A site never recovers from a full Btrfs disk](full-btrfs-wedges-site.md)
 - [A full disk and a restart made a site drop its checkpoint](full-disk-and-restart-forget-a-silent-key.md)
 - [A site's full disk pages a low total with a short window](full-disk-pages-a-low-total.md)
-- [A healthy customer paged because a full site had turned its records away](full-site-pages-a-healthy-customer.md)
 - [A key's page resolves when its failures move to a full site](full-site-resolves-page.md)
 - [The fuzz targets do not compile](fuzz-targets-compile.md)
 - [After a gap in the history, a new leader could tell Alertmanager of a finished incident as new](gap-pages-a-finished-incident.md)
@@ -252,7 +311,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [An edit that was followed by a takeover restarted a wait](hand-over-restarts-a-wait.md)
 - [A page on which a webhook hung held up the others for 5 s](hanging-page-holds-up-others.md)
 - [SIGHUP ended a coordinator or a site without a line in its log](hangup-ends-a-daemon.md)
-- [HAProxy's lines with long URLs are rejected](haproxy-lines-with-long-urls-are-rejected.md)
 - [Waiting for links that heal made a partial finding late](healing-links-delay-a-partial-finding.md)
 - [Links that healed one by one paged for what was never across](healing-links-page.md)
 - [A customer with no errors made its rule UNCERTAIN, and paged](healthy-group-with-no-value-pages.md)
@@ -262,9 +320,10 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Hovering beside a missing culprit pages again and again](hovering-beside-a-missing-culprit-pages-again-and-again.md)
 - [A formula that rises and falls with its failures blamed a site by chance](humped-formula-blames-by-chance.md)
 - [For a moment, a cut trusts the wrong one of two processes of a site](hung-site-is-seen-late-beside-its-clone.md)
+- [A restart of `tail` reported a loss for a rotation that it had watched](idle-log-is-a-false-loss.md)
 - [Keyed rules that match nothing make another rule's storm late](idle-rules-slow-a-storm.md)
 - [An import during an upgrade cut off the old nodes](import-during-an-upgrade-cuts-off-old-sites.md)
-- [Importing one more alert could restart every wait](import-of-another-alert-restarts-every-wait.md)
+- [The import refused a file that had a key with no value](import-refuses-a-key-with-no-value.md)
 - [An imported `== 0` missed a counter that had always stood still](imported-alert-misses-a-counter-that-stands-still.md)
 - [An imported `and` lost its smaller limit](imported-and-rounds-away-its-smaller-limit.md)
 - [A bucket with a long or tiny bound was left out](imported-bucket-with-a-long-bound-is-left-out.md)
@@ -282,11 +341,11 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [An imported ratio paged for every new customer](imported-ratio-pages-every-new-customer.md)
 - [An imported ratio resolved when every request of a log failed](imported-ratio-resolves-in-a-total-outage-of-a-log.md)
 - [An imported alert on one `le` counted series that lacked that bound](imported-single-bound-counts-series-that-lack-it.md)
-- [An imported comparison with the past paged until there was a past](imported-surge-pages-everyone-for-a-whole-offset.md)
 - [An incident that fell wholly inside a gap in the history was not paged](incident-inside-a-gap-is-not-paged.md)
 - [An inner object counts as a record](inner-object-counts-as-a-record.md)
 - [A jammed site holds up a lone coordinator that starts on a wrong clock](jammed-site-holds-up-the-clock.md)
 - [After the store went back, an alert could recover before its `keep_firing_for` was over](keep-firing-ends-early-after-a-rollback.md)
+- [A takeover seemed to start `keep_firing_for` again](keep-firing-outlasts-a-takeover.md)
 - [`resolve_on_partial` skipped `keep_firing_for` when the failing site returned](keep-firing-skipped-on-return.md)
 - [A kept page repeats beside a missing site](kept-page-repeats-beside-a-missing-site.md)
 - [Under `?key=body`, a retry that was compressed anew counted twice](key-body-gzip-retry-counts-twice.md)
@@ -296,7 +355,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A key named `constructor` breaks the dashboard](key-named-constructor-breaks-the-dashboard.md)
 - [A key that the leader had let go was answered as UNCERTAIN long after its site was back](key-that-was-let-go-stays-uncertain.md)
 - [A key with a row was never shown as pending or recovering](key-with-a-row-is-never-pending.md)
-- [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
+- [A keyed rule was FIRING on a cut with no key across](keyed-rule-fires-on-a-cut-of-other-keys.md)
 - [A keyed rule was late when the leader had just been cut off from its sites](keys-recovery-is-late-after-an-edit-and-a-stall.md)
 - [A killed container's last piece spoiled the next one's first line](killed-containers-piece-spoils-a-line.md)
 - [Labelling a site that was down resolved its ticket](label-closes-missing-ticket.md)
@@ -341,18 +400,17 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A store that lacked one row silenced every rule with a table](lost-row-silences-every-table.md)
 - [After a lost store, a short absence pages a low total](lost-store-cuts-an-absence-to-a-lease.md)
 - [A lost store forgot to name an accepted loss](lost-store-forgets-to-name-an-accepted-loss.md)
-- [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
 - [A lost store whose `--config` has no rules opened no ticket](lost-store-with-no-rules-opens-no-ticket.md)
 - [A key whose limit is lowered is not paged while a site is missing](lowered-row-is-not-paged-beside-a-missing-site.md)
 - [A false page opens as a maintenance ends and its site returns](maintenance-ends-as-its-site-returns.md)
 - [A region that was away for maintenance kept its rule from being FIRING](maintenance-hides-rules-firing.md)
 - [A rule can be UNCERTAIN for a moment as a site on maintenance goes away](maintenance-is-briefly-uncertain.md)
-- [A restart on maintenance starts `for` again](maintenance-restarts-a-wait.md)
 - [A maintenance runs by the leader's wall clock](maintenance-runs-by-the-leaders-wall-clock.md)
 - [Beside a site on maintenance, a dip that is shorter than `for` pages](maintenance-serves-the-wait-of-a-short-dip.md)
 - [The 257th edit of a store that was behind acted as `store confirm`](many-edits-confirm-a-lost-store.md)
 - [While tens of thousands of one rule's keys change at once, no rule has a status](mass-change-holds-up-other-rules.md)
 - [After a mass recovery, tens of thousands of pages stayed open](mass-recovery-stays-open.md)
+- [`store restore` made a failing key SAFE by its old row](mended-rows-are-safe-by-the-old-limit.md)
 - [After a restore is mended, a key that `keep_firing_for` held is SAFE](mended-store-drops-a-key-that-keeps-firing.md)
 - [Mending a renamed field resolves the page](mending-a-rename-resolves-the-page.md)
 - [`/metrics` repeated series during a switch](metrics-repeat-series-during-a-switch.md)
@@ -368,15 +426,12 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A page resolves if its failure has moved to a site that is lost together with the leader](moved-failure-resolves-with-the-leader.md)
 - [A namespace's token removed another team's rules](namespace-token-removes-another-teams-rules.md)
 - [Listing one more value of a category pages on steady traffic](new-category-value-pages.md)
-- [A site on a new disk ends the page of a slight failure](new-disk-ends-a-slight-failure.md)
 - [A site on an empty disk pages for a total that fires `below`](new-disk-pages-a-total-that-fires-below.md)
 - [An everyday edit pages for every customer](new-field-pages-everyone.md)
 - [A new keyed rule that fires `below` paged for every customer](new-keyed-rule-pages-all.md)
 - [A new leader gives up keys that fire, if they do not fit into one query](new-leader-gives-up-keys-that-fire.md)
 - [A new rule gets a ticket at once](new-rule-gets-a-ticket-at-once.md)
 - [A new rule on a new field pages healthy customers](new-rule-on-a-new-field-pages-healthy-customers.md)
-- [A new rule waits two minutes on steady records](new-rule-waits-two-minutes-on-steady-records.md)
-- [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
 - [On an empty store, the second leader called a firing alert SAFE and resolved its page](new-store-second-leader-resolves.md)
 - [On an empty or old store, sites dropped their sums, and a forgotten site's page resolved](new-store-wipes-rules.md)
 - [A new rule for a change either way pages on steady traffic](new-two-sided-rule-pages-on-steady-traffic.md)
@@ -402,18 +457,13 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Other JSON passes for an empty OTLP request](other-json-passes-for-otlp.md)
 - [An OTLP backlog counted as new if its records had only an observed time](otlp-backlog-counts-as-new.md)
 - [OTLP in JSON lost or changed records that protobuf did not](otlp-json-differs.md)
-- [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
-- [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
 - [A batch that was too large got another batch's acknowledgement](oversized-batch-of-another-digest-is-acknowledged.md)
 - [Alertmanager did not get a rule's own annotation named `dashboard`](own-annotation-is-overwritten.md)
 - [A grouped rule's own partial finding could be untrue for a moment](own-finding-comes-before-its-keys.md)
 - [A keyed rule's own partial finding left out the keys that are not watched](own-finding-leaves-out-unwatched-keys.md)
 - [For a formula over one test, a page counted the successes as failures](page-counts-successes-as-failures.md)
 - [A page of a comparison with the past said "0 records"](page-counts-the-past-window.md)
-- [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
-- [A page outlives its rule's last site](page-outlives-its-rules-last-site.md)
 - [A page can resolve with no cut while the store lacks an edit](page-resolves-while-the-store-is-behind.md)
-- [Other rules' pages were late if the leader was lost in a flood](pages-are-late-in-a-flood.md)
 - [A long storm grew each member of etcd by 1 GiB an hour](pages-note-fills-etcds-memory.md)
 - [A partial finding can be a few tenths of a second late after sites return, or after a takeover](partial-finding-is-late-after-a-return.md)
 - [After two failovers in a row, a partial finding paged before its `for` was over](partial-finding-pages-early.md)
@@ -421,7 +471,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Keys that fit into a query do not fit with their past ticks](past-ticks-overfill-a-query.md)
 - [A coordinator that woke from a pause paged for a rate of 0](pause-pages-for-no-data.md)
 - [A leader whose own reads were slow could page after a pause in which it was replaced](paused-leader-with-slow-reads-pages.md)
-- [A paused site paged as it returned](paused-site-pages-as-it-returns.md)
 - [A paused standby kept a hole in its charts](paused-standby-keeps-a-hole-in-its-charts.md)
 - [A query that overtook the names of its keys was dropped](query-overtakes-its-names.md)
 - [Raising `max_groups` made a failing key SAFE until the next heartbeat](raised-bound-is-safe-until-the-next-heartbeat.md)
@@ -435,11 +484,11 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Turning paging on again pages every incident from while it was off](receivers-off-then-on-replay-old-incidents.md)
 - [An alert that a restored store had forgotten could still be SAFE](recent-backup-calls-a-firing-alert-safe.md)
 - [A record without its duration is always late](record-without-a-duration-is-always-late.md)
+- [Records of no weight counted as late](records-of-no-weight-count-as-late.md)
 - [After a takeover, a recovery reached Alertmanager a second later than it could](recovery-waits-for-a-second-listing.md)
 - [A batch that was refused counted after the site's restart](refused-batch-counts-after-restart.md)
 - [One page that a webhook refused held up all others for good](refused-page-blocks-all.md)
 - [Short lists of unwatched keys took the room of a long one](regions-lists-crowd-out-a-flood.md)
-- [A site that rejected every record resolved its page](rejected-records-resolve-a-page.md)
 - [A site that reported often could reject 0.25% of its records with no ticket](rejected-ticket-needs-more.md)
 - [A site whose disk hangs is not seen to run beside its clone](relay-drops-the-sign-of-life.md)
 - [A new leader stepped down because its standby's pings waited behind relayed reports](relays-hold-up-the-pings.md)
@@ -464,6 +513,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A restart on a full disk resolves pages](restart-ends-blocked-input.md)
 - [A customer that is down turns SAFE after a restart that follows an edit](restart-forgets-silent-key.md)
 - [A site forgot a source that was down](restart-forgets-that-an-exporter-is-down.md)
+- [A site's restart often left `audit` with no verdict on a forgotten key](restart-forgets-when-keys-were-forgotten.md)
 - [After a restart, a page waits for a healthy site](restart-holds-a-page-for-a-healthy-site.md)
 - [A restart on maintenance resolves a page, and pages again](restart-on-maintenance-resolves-and-pages-again.md)
 - [A short restart of one site pages for a total that fires `below`](restart-pages-a-total-that-fires-below.md)
@@ -473,8 +523,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A restart of Alertmanager resolved a group whose incident went on](restart-resolves-group-that-fires.md)
 - [A restart of Alertmanager can resolve a group in which a slower fleet still fires](restart-resolves-slower-fleets-group.md)
 - [A restart brings back a key that had been forgotten](restart-revives-forgotten-key.md)
-- [A restart withholds the page of a real fall](restart-withholds-a-real-fall.md)
-- [A finding can be late if the majority returns with a coordinator that cannot read the store](restart-without-the-store-delays-the-majority.md)
 - [A site that restarted while nobody led was called missing, and its rule was late](restarted-site-is-missing-under-two-leaders.md)
 - [A site that turns half of its records away can make its rules UNCERTAIN when it restarts](restarted-site-is-mostly-late-at-one-half.md)
 - [A restore before the sites had dialled let an old version of a rule decide](restore-before-sites-dial-revives-an-old-rule.md)
@@ -483,16 +531,12 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A restore left out the tables, and nothing noticed](restore-by-the-runbook-leaves-out-tables.md)
 - [After a lost store was mended, a key that had fired was answered as SAFE](restore-calls-firing-key-safe.md)
 - [A restore forgot the retired sites](restore-forgets-retired-sites.md)
-- [A restored store was SAFE over sites that had been replaced](restore-is-safe-over-sites-that-were-replaced.md)
 - [An incident that goes on through a restore gets a second page in Alertmanager](restore-pages-a-continuing-incident-again.md)
 - [After a restore, Alertmanager is told that a long-finished incident fires](restore-pages-alertmanager-for-old-incident.md)
 - [The saved rules and table refused each other after a restore](restore-refuses-saved-files-after-a-column-is-renamed.md)
 - [The saved rules could not mend a store that had `by` in another order](restore-reorders-by.md)
 - [After a restore of the store, an incident that was going on was SAFE, and its page resolved](restore-resolves-a-firing-page.md)
-- [A backup from during an incident makes the finished alert fire again](restore-revives-finished-alert.md)
 - [`store restore` stopped halfway at a renamed column](restore-stops-at-a-renamed-column.md)
-- [After etcd was restored, every finished incident paged again](restored-store-replays-pages.md)
-- [The runbook's way to restore the fleet paged for healthy regions](restoring-labels-pages.md)
 - [The marks of retired sites could make a claim too large for etcd](retired-marks-outgrow-a-claim.md)
 - [A site that lost its disk while it was retired came back as SAFE](retired-site-loses-its-mark.md)
 - [Under `recover_at`, a healthy site's return can page a second time](return-pages-inside-recover-at.md)
@@ -511,6 +555,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A webhook that one leader lacks keeps its page open for good](rolling-in-a-webhook-strands-its-page.md)
 - [A rolling restart hid a crossing for as long as it lasted](rolling-restart-hides-a-crossing.md)
 - [Edits of rows confirmed a restored store](row-edits-confirm-a-restored-store.md)
+- [Rows of zeros were outside the bound on the leader's book](rows-of-zeros-outgrow-the-book.md)
 - [A grouped rule's own FIRING can name a cut on which no key is across](rule-fires-on-a-cut-with-no-key-across.md)
 - [A site that restarted while its answer was being fetched held up a keyed rule for 10 s](rule-is-filling-after-an-edit-and-restarts.md)
 - [A keyed rule's own SAFE can name a cut on which a key is across](rule-is-safe-on-a-cut-with-a-key-across.md)
@@ -526,11 +571,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A long `--every` paged for steady traffic](scrape-at-a-long-interval-pages-for-steady-traffic.md)
 - [A histogram that gained a bucket counted its past again](scrape-counts-a-histogram-again-when-a-bucket-appears.md)
 - [`--metric NAME` also read `NAME_total`](scrape-counts-a-metric-that-was-not-named.md)
-- [What a metric gained while it was off the page counted as a surge](scrape-counts-an-outage-as-a-surge.md)
 - [`scrape` told series apart by their names and labels, and not by their types](scrape-drops-a-counter-with-a-quantile-label.md)
-- [A metric's first burst was dropped](scrape-drops-a-metrics-first-burst.md)
 - [Every site's exporter had the same `instance`](scrape-gives-every-site-the-same-instance.md)
-- [A metric that expired left its source down for good](scrape-is-down-for-good-once-a-metric-expires.md)
 - [A slow exporter's increases were all late](scrape-of-a-slow-exporter-counts-nothing.md)
 - [`scrape` read its exporter's token once](scrape-reads-its-exporters-token-once.md)
 - [One repeated series blinded `scrape` to a page](scrape-refuses-a-page-with-one-repeated-series.md)
@@ -546,7 +588,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A typo in `sites` resolved every page of a rule by region](selector-typo-resolves-regions.md)
 - [Fleets that shared an Alertmanager hid each other's death](shared-alertmanager-hides-dead-fleet.md)
 - [A shipper with digests that began its numbers again got 409 for ever](shipper-that-numbers-anew-gets-409-for-ever.md)
-- [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A short absence restarts a silent key's wait](short-absence-restarts-the-wait-of-a-silent-key.md)
 - [Alertmanager never hears of an incident that ends before it is sent](short-incident-misses-alertmanager.md)
 - [After an edit of labels, the dashboard's silence missed the open page](silence-misses-page-after-label-edit.md)
@@ -556,12 +597,11 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [One site could take all of a standby's memory](site-exhausts-standby-memory.md)
 - [A site's restart closes its ticket for rejected records](site-restart-closes-the-ticket-for-rejected-records.md)
 - [A restart pages a customer under an error budget](site-restart-pages-a-customer-under-a-difference.md)
-- [A restart pages before the shipper has caught up](site-restart-pages-before-its-shipper-catches-up.md)
 - [A field named `rule` or `3ds` spoilt the scrape of a site's sums](site-sums-break-the-scrape.md)
 - [A site that returns still failing after more than a window can page again](site-that-returns-failing-pages-again.md)
 - [The list of sites could lack one that had just been added](sites-list-lacks-added-site.md)
 - [A forgotten page never resolved at an Alertmanager whose clock was behind](skewed-alertmanager-keeps-forgotten-page.md)
-- [A clock that NTP slewed quickly made a site missing, or moved the fleet's time](slewing-clock-makes-a-healthy-site-missing.md)
+- [A coordinator that slept through a restore acknowledged an edit that it did not make](sleeping-coordinator-remembers-lost-edits.md)
 - [A slow Alertmanager never got more than a storm's first 500 groups](slow-alertmanager-never-gets-past-500.md)
 - [A claim that took over 700 ms threw away the candidate's cut](slow-claim-throws-away-a-cut.md)
 - [A slow clock drops records whose times have no zone](slow-clock-drops-records-whose-times-have-no-zone.md)
@@ -576,18 +616,17 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [One site's small updates could stop each leader in turn](small-updates-stop-the-leader.md)
 - [Some renamed fields go unnoticed](some-renames-go-unnoticed.md)
 - [A quoted cell with a space before it kept its quotes](space-before-a-quoted-cell-keeps-its-quotes.md)
-- [The second Alertmanager pages an ended incident again, and never resolves it](standby-alertmanager-pages-again-and-never-resolves.md)
+- [A short incident could reach nobody while the first Alertmanager could not notify](standby-alertmanager-vouches-for-a-page-it-was-silent-on.md)
 - [Nobody led while a standby had started without the store](standby-starts-without-the-store.md)
-- [A start on a fast clock piled a site's records into one tick](start-on-a-fast-clock-piles-records-into-one-tick.md)
 - [A start on a wrong clock makes a switch early, and wipes the charts](start-on-a-wrong-clock-makes-a-switch-early.md)
 - [The status of a key showed the rule's default limit](status-of-a-key-shows-the-default-limit.md)
 - [Pages opened and ended while the data stood still](still-data.md)
-- [A stopped `scrape` paged for a drop in traffic](stopped-scrape-raises-a-page.md)
 - [A stopped shipper resolves its page](stopped-shipper-resolves-its-page.md)
-- [A dead `tail` left its rules SAFE](stopped-tail-leaves-a-rule-safe.md)
 - [`tail` sent a rotated file again that was masked while it was stopped](stopped-tail-resends-masked-rotation.md)
 - [`store confirm` resolves the page of a missing site](store-confirm-resolves-a-missing-sites-page.md)
 - [`store confirm` resolves the page of a failure that never stopped](store-confirm-resolves-live-pages.md)
+- [`store restore` stopped if its tables and the store's were over 100 together](store-restore-finds-no-room-for-its-tables.md)
+- [`store restore` silently retired a site that had joined by itself](store-restore-retires-a-site-that-joined-by-itself.md)
 - [`store save` saved a store that was behind](store-save-saves-a-store-that-is-behind.md)
 - [Stored sums cleared a culprit that was lost before a takeover](stored-sums-clear-a-lost-culprit.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](storm-at-a-takeover-overfills-a-query.md)
@@ -608,7 +647,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [`tail` left out the first lines of a new log after a burst of retries](tail-drops-burst-at-rotation.md)
 - [`tail` leaves out a round of requests that is tried again across a rotation](tail-drops-repeated-round-at-rotation.md)
 - [`tail` drops a rotated file that is compressed before its turn](tail-drops-waiting-file.md)
-- [`tail` joins half a line, whose end was dropped, to the next line](tail-glues-a-dropped-half-line-to-the-next-line.md)
 - [`tail` went on in a backup, and lost the lines after it](tail-goes-on-in-a-backup-and-loses-the-rest.md)
 - [One unfinished line of a container held back, and then lost, all later ones](tail-holds-back-lines-behind-an-unfinished-one.md)
 - [`tail` left out new lines of a log without times that had lost its end](tail-ignores-the-order-of-lines.md)
@@ -625,10 +663,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [`tail` counts a whole log twice after a power loss, or after `sed -i`](tail-resends-log.md)
 - [`tail` sent a rotated file again once it had been masked](tail-resends-masked-rotation.md)
 - [`tail` sent a trimmed log again if its last lines came in pairs](tail-resends-trimmed-log-of-paired-probes.md)
-- [After a rotation with `extension`, `tail` sends another log too](tail-sends-another-log-after-an-extension-rotation.md)
 - [`tail` sent a new `access.log.443`](tail-sends-another-log-that-has-no-rotation-yet.md)
 - [`tail` sends another log that is named like a rotation](tail-sends-sibling-log.md)
-- [`tail` skipped a batch after a long stop, or a file with another's first 4 KiB](tail-skips-a-batch-after-a-long-stop.md)
 - [`tail` left out most of a new log that had the old one's banner and no times](tail-skips-a-new-log-with-a-banner.md)
 - [`tail` left out new lines after a log with a header was emptied or rotated](tail-skips-new-lines-after-a-rotation.md)
 - [`tail` left out the first lines of a new log that began as the old one had](tail-skips-the-first-lines-of-a-new-log.md)
@@ -637,12 +673,12 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [`tail` gave up a file that was renamed while it listed the rotations](tail-start-in-rotation-loses-lines.md)
 - [`tail` sends nothing more once a part of a gzip log is cut short](tail-stops-at-cut-gzip.md)
 - [`tail` did not find the rotations of a log that it was given by a symbolic link](tail-symlink-loses-rotated-lines.md)
+- [`tail` took an archive for its log](tail-takes-an-archive-for-its-log.md)
 - [`tail` took a new line for a masked one, after an edit that also deleted lines](tail-takes-new-line-for-a-masked-one.md)
 - [`tail` takes new lines for ones that it has sent](tail-takes-new-lines-for-old.md)
 - [A `tail` on a wrong path blinded its site](tail-that-never-read-blinds-its-site.md)
 - [A `tail` whose log was gone said that it was up](tail-with-no-log-says-up.md)
 - [A takeover soon after a flood puts old keys in doubt, long after the flood](takeover-after-a-flood-doubts-old-keys.md)
-- [A takeover during a restart pages falsely](takeover-during-a-site-restart-pages-falsely.md)
 - [After a takeover, a key that has just recovered fires again on an older cut](takeover-pages-on-an-older-cut.md)
 - [`status --check` passed over late input after a takeover](takeover-passes-the-check-over-late-input.md)
 - [A site that was away at a takeover restarted the wait of `uncertain_for`](takeover-restarts-uncertain-for.md)
@@ -654,6 +690,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A site's tickets resolved as "over" when it went missing](ticket-over-when-site-goes-missing.md)
 - [Tickets appear twice in Alertmanager after a rollback](tickets-appear-twice-after-a-rollback.md)
 - [Tickets from a wrong clock never resolve](tickets-from-a-wrong-clock-never-resolve.md)
+- [A token file with a byte-order mark gave "cannot reach"](token-file-with-a-byte-order-mark.md)
 - [A forgotten `https://` sends the admin token in the clear](token-sent-in-clear.md)
 - [A required field that is steadily too large leaves its rule SAFE](too-large-numbers-leave-a-rule-safe.md)
 - [A total blamed a site that was just like the rest](total-blames-by-stale-cut.md)
@@ -675,6 +712,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A key that was not watched was answered with a finding that it is not across](unwatched-key-is-answered-as-not-across.md)
 - [A key that becomes unwatched has two statuses under one epoch](unwatched-key-keeps-its-epoch.md)
 - [An upgrade changes `forget_after`, and pages a forgotten key](upgrade-changes-forget-after-and-pages-a-forgotten-key.md)
+- [The runbook's upgrade took a node that still ran ff81bee6 for upgraded](upgrade-check-passes-on-the-last-release.md)
 - [A healthy site's return pages if the incident ended while the leader was upgraded](upgrade-gap-pages-falsely.md)
 - [An upgrade from 1a9b12ab restarts the wait of a rule with an `or`](upgrade-restarts-the-wait-of-a-rule-with-or.md)
 - [A page said `everywhere` if its value had been further across before it fired](value-that-fell-blames-everywhere.md)
@@ -684,11 +722,12 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Waits run on through ticks that nobody judged](waits-run-on-through-ticks-that-nobody-judged.md)
 - [Behind a proxy, one dead replica ended `watch` and failed `status`](watch-dies-on-502.md)
 - [`watch` printed incidents that were over before it began](watch-replays-old-incidents.md)
+- [After a webhook had hung, a page waited 12 to 15 s more although the webhook was back](webhook-is-back-and-a-page-waits.md)
 - [Correcting a webhook's password dropped the pages that waited for it](webhook-password-strands-page.md)
+- [`week.py` stopped its traffic, and took the page for that to be false](week-stops-its-traffic-before-its-end.md)
 - [Records of no weight hid that a site was blind](weight-zero-hides-blind-sites.md)
 - [A whole configuration with Windows' line ends was refused](whole-configuration-with-crlf-is-refused.md)
 - [A partial finding that is across has no page, just after a maintenance](withheld-page-outlasts-maintenance.md)
 - [A withheld page skips its `for`](withheld-page-skips-its-for.md)
 - [A total that was withheld was answered as not across](withheld-total-is-called-not-across.md)
 - [A lone coordinator on a wrong clock named a cut that was days ahead](wrong-clock-dates-a-cut-of-no-site.md)
-- [A wrong clock keeps a secured site from starting](wrong-clock-keeps-a-secured-site-from-starting.md)
