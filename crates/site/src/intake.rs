@@ -36,7 +36,7 @@ pub struct Intake {
     /// The stretches in which every batch was refused, apart from brief ones, and those that a source has missed.
     pub gaps: Gaps,
     /// The stretches in which a source was away that has since sent its backlog. Each rule lacks the part that was too old for it.
-    absences: Gaps,
+    pub absences: Gaps,
     pub sources: Sources,
     /// When a tick was last sealed, on the steady clock.
     marked_ms: Option<u64>,
@@ -111,11 +111,6 @@ impl Intake {
         let age_ticks = counted_age_ticks(rules, max_age_ticks);
         let too_old = move |away: &Gap| Gap { through: away.through - age_ticks, ..away.clone() };
         self.absences.iter().map(too_old).filter(|gap| gap.from < gap.through)
-    }
-
-    /// The gaps that a restart must keep. It keeps them for all rules alike.
-    pub fn gaps_to_save(&self, rules: &RuleSet) -> Gaps {
-        self.gaps.iter().cloned().chain(self.left_by_backlogs(rules, rules.shortest_window_ticks())).collect()
     }
 
     /// Moves every tick that was noted by a guess of the time.

@@ -86,6 +86,9 @@ pub struct State {
     /// The stretches in which it did so, and which may still be in a window.
     #[serde(default)]
     pub refused_gaps: Gaps,
+    /// The stretches in which a source was away that has since sent its backlog.
+    #[serde(default)]
+    pub absences: Gaps,
     /// The records that it had lately rejected.
     #[serde(default)]
     pub rejections: Remembered,
@@ -110,6 +113,7 @@ impl State {
         let places = self.removed.iter_mut().chain(&mut self.lost).map(|it| &mut it.tick);
         starts.chain(places).chain(&mut self.edits).for_each(|tick| *tick = moved(*tick));
         self.refused_gaps = self.refused_gaps.iter().map(|gap| gap.moved(&moved)).collect();
+        self.absences = self.absences.iter().map(|gap| gap.moved(&moved)).collect();
         self.rejections.move_ticks(&moved);
         self.excess.move_ticks(moved);
     }

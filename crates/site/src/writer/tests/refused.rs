@@ -92,11 +92,12 @@ fn heartbeat() -> sources::Notice {
 }
 
 #[test]
-fn a_backlog_leaves_each_rule_the_gap_that_was_too_old_for_that_rule() {
-    let (burn, slow) = ("count()[1m] + count()[10s]", "count()[10m]");
+fn a_backlog_leaves_each_rule_the_gap_that_was_too_old_for_that_rule_also_after_restarts() {
+    let (burn, slow) = ("count()[2m] + count()[10s]", "count()[10m]");
     for (first, second, seconds) in [(burn, slow, 35), (slow, burn, 0)] {
         let rule = |name, value| format!("{{ name = '{name}', value = '{value}', above = 1 }}");
-        let mut site = Site::new(&format!("rule = [{}, {}]", rule("a", first), rule("b", second)));
+        let config = format!("rule = [{}, {}]", rule("a", first), rule("b", second));
+        let mut site = Site::new(&config);
         for pause_ms in [1_000, 45_000] {
             site.pass(pause_ms);
             let tick = lock(&site.writer.shared.core).now().tick();
@@ -104,24 +105,15 @@ fn a_backlog_leaves_each_rule_the_gap_that_was_too_old_for_that_rule() {
         }
         site.pass(100);
         assert_eq!(site.gaps().1, seconds, "{first}");
-        assert!(!lock(&site.writer.shared.intake).gaps_to_save(&site.writer.rules).is_empty());
+        // The source is forgotten, so that its silence from here on is no gap.
+        lock(&site.writer.shared.intake).sources = Default::default();
+        site.pass(10_000);
+        for restarts in 1..=2 {
+            std::fs::remove_file(site.dir.path().join(sources::FILE)).ok();
+            site.restart_with(&config);
+            assert_eq!(site.gaps().1, seconds, "{first} after {restarts} restarts");
+        }
     }
-}
-
-#[test]
-#[should_panic(expected = "the long rule has the short one's gap")]
-fn a_restart_gives_no_rule_the_gap_of_a_backlog_that_it_has_counted() {
-    let rule = |name, window| format!("{{ name = '{name}', value = 'count()[{window}]', above = 1 }}");
-    let mut site = Site::new(&format!("rule = [{}, {}]", rule("a", "10m"), rule("b", "10s")));
-    for pause_ms in [1_000, 45_000] {
-        site.pass(pause_ms);
-        let tick = lock(&site.writer.shared.core).now().tick();
-        lock(&site.writer.shared.intake).hear_caught_up(tick, heartbeat(), &site.writer.rules);
-    }
-    let saved = lock(&site.writer.shared.intake).gaps_to_save(&site.writer.rules);
-    lock(&site.writer.shared.intake).gaps = saved;
-    site.pass(100);
-    assert_eq!(site.gaps().1, 0, "the long rule has the short one's gap");
 }
 
 #[test]
