@@ -28,6 +28,7 @@ pub(super) struct Confirmations {
     /// The version that it must follow, and when it must have said so.
     pub owed_version: u64,
     pub confirm_by_ms: u64,
+    /// When it owes a report. Only one that renews its lease puts this off, so it is probed before that ends.
     next_due: Option<Tick>,
 }
 
@@ -36,7 +37,7 @@ impl Confirmations {
     pub fn follow_process(&mut self, incarnation: u64) -> bool {
         let is_new = self.incarnation.replace(incarnation).is_some_and(|known| known != incarnation);
         if is_new {
-            (self.number, self.version, self.next_due) = (0, 0, None);
+            (self.number, self.version) = (0, 0);
         }
         is_new
     }
@@ -54,7 +55,8 @@ impl Confirmations {
         (self.number, self.version) = (standing.number, standing.version);
         self.highest_version = self.highest_version.max(standing.version);
         if is_timely {
-            self.next_due = Some(standing.next_due);
+            let earlier = self.next_due.filter(|due| !in_step && *due < standing.next_due);
+            self.next_due = earlier.or(Some(standing.next_due));
         }
         (if standing.complete && in_step { Floors::Replace } else { Floors::Add }, in_step)
     }

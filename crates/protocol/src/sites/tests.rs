@@ -160,6 +160,23 @@ fn a_restart_is_believed_once_the_old_link_has_closed_and_a_probe_has_gone_unans
 }
 
 #[test]
+fn a_restarted_site_whose_confirmation_came_late_is_probed_before_its_lease_ends() {
+    let (mut coordinator, restarted) = (Coordinator::new(), process(2, 4000, 0));
+    coordinator.hears(100, process(1, 0, 0), 0);
+    coordinator.hears(4000, restarted, 0);
+    coordinator.probe(4000);
+    let mut unplanned = coordinator.report(4400, restarted, 0);
+    unplanned.standing.as_mut().unwrap().version = 0;
+    assert!(coordinator.takes(4400, &unplanned));
+    let confirmation = coordinator.report(4500, restarted, 0);
+    assert!(coordinator.takes(5600, &confirmation));
+    assert!(coordinator.tracker.due_probes(at(9600), []).contains(&SITE), "its lease ends unasked");
+    coordinator.hears(9800, restarted, 0);
+    assert!(!coordinator.tracker.due_probes(at(10_500), []).contains(&SITE));
+    assert_eq!(coordinator.doubt(10_500), None);
+}
+
+#[test]
 fn a_process_that_is_silent_keeps_its_name_for_as_long_as_its_link_is_open() {
     let (mut coordinator, new) = (Coordinator::new(), process(2, 2000, 5));
     assert!(coordinator.hears(1000, process(1, 0, 0), 5));
