@@ -14,6 +14,12 @@ pub const MAX_ROUND_TRIP_MS: u64 = 200;
 /// The largest difference between two clocks that the budget allows.
 pub const MAX_SKEW_MS: u64 = 100;
 
+/// A report renews no lease if its tick ends further ahead than this as it arrives.
+pub(crate) const MAX_LEAD_MS: i64 = 300;
+
+/// A site whose clock is further ahead of the leader's than this is missing.
+pub const MAX_PRESENT_LEAD_MS: u64 = MAX_LEAD_MS.unsigned_abs() + MAX_ROUND_TRIP_MS / 2;
+
 /// The longest election timeout that etcd may have. An election takes up to twice that, and a retry.
 pub const MAX_ELECTION_TIMEOUT_MS: u64 = 300;
 

@@ -9,7 +9,7 @@ use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
 
 use super::{Answer, Shared, groups, rules};
-use crate::explain::{Asker, Subject};
+use crate::explain::Subject;
 use crate::json::{ExplainChoices, ExplainRequest, Explanation};
 
 /// A reader may not make a replica hold more.
@@ -47,7 +47,7 @@ pub async fn explain(State(api): Shared, Path(name): Path<String>, body: Bytes) 
     }
     let subject =
         Subject::new(&stored, rule, group.unwrap_or_default(), by, top).map_err(ApiError::bad_request)?;
-    api.replica.explainer.explain(&api.replica.driver, subject, Asker::Viewer).await.map(Json)
+    api.replica.explainer.explain_call(&api.replica.driver, subject).await.map(Json)
 }
 
 /// What a rule's window can be split by. No site is asked.

@@ -16,13 +16,12 @@ use axum::http::StatusCode;
 use safezone_explain::{Answer, Inquiry, Outcome, Question, Scope};
 use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
-use safezone_protocol::timing::MAX_SKEW_MS;
+use safezone_protocol::timing::MAX_PRESENT_LEAD_MS;
 use safezone_protocol::{Group, Now, SiteId, SiteView, Tick};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-pub use self::budget::Asker;
-use self::budget::Bucket;
+use self::budget::{Asker, Bucket};
 use self::rounds::{Deposed, Rounds};
 pub use self::subject::Subject;
 use crate::driver::Handle;
@@ -78,8 +77,15 @@ impl Explainer {
         (explanation.sites > 0).then(|| words::words(&explanation))
     }
 
+    /// Explains a window that holds every record which was acknowledged before the call.
+    pub async fn explain_call(&self, driver: &Handle, subject: Subject) -> Result<Explanation, ApiError> {
+        // By then the leader's clock has reached the ticks of those records, at whichever site.
+        sleep(Duration::from_millis(MAX_PRESENT_LEAD_MS)).await;
+        self.explain(driver, subject, Asker::Viewer).await
+    }
+
     /// Asks the sites. It goes on, and is paid for, even if the caller leaves.
-    pub async fn explain(
+    async fn explain(
         &self,
         driver: &Handle,
         subject: Subject,
@@ -122,8 +128,7 @@ async fn inquire(
     let (sites, classes): (Vec<_>, Vec<_>) =
         present.filter_map(|it| Some((it, subject.class_of(it.site)?))).unzip();
     let (rule, began) = (&subject.rule, Instant::now());
-    // No record that was acknowledged before the call has a later tick, even at a site whose clock is ahead.
-    let tick = Tick::at(now.unix_ms + MAX_SKEW_MS);
+    let tick = now.tick();
     let mut inquiry = Inquiry::new(&rule.condition, &classes, subject.top, asker.proof_bytes());
     let (mut missing, mut flaws) = (BTreeMap::new(), BTreeMap::new());
 

@@ -28,12 +28,10 @@ pub(crate) use self::screen::Screen;
 pub(crate) use self::tracker::SiteTracker;
 use crate::Now;
 use crate::message::Report;
+use crate::timing::MAX_LEAD_MS;
 
 /// A report renews the lease only if its tick ended at most this long ago. A slow disk or network fails this.
 const MAX_LAG_MS: i64 = 700;
-
-/// Nor may its tick end further ahead than this.
-const MAX_LEAD_MS: i64 = 300;
 
 /// How long ago a report's tick ended; negative if that is still to come.
 fn lag_ms(now: Now, report: &Report) -> i64 {

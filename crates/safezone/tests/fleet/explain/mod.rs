@@ -204,20 +204,11 @@ async fn the_top_of_a_million_values_is_exact() -> Result<()> {
     Ok(())
 }
 
+/// The slack of 10 ms is for the difference between this test's clock and the leader's.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_window_ends_no_sooner_than_the_tick_of_a_site_whose_clock_is_slightly_ahead() -> Result<()> {
-    assert_window_reaches_a_clock(50, 3).await
-}
-
-/// See journal/bugs/explain-lacks-a-batch-just-acknowledged.md. A call that takes 40 ms to arrive misses it, so it has many tries.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the window ends before the site's tick")]
-async fn the_window_ends_no_sooner_than_the_tick_of_a_site_whose_clock_is_140_ms_ahead() {
-    assert_window_reaches_a_clock(140, 100).await.unwrap();
-}
-
-/// Each call begins 60 ms into a tick, when a clock that is 50 ms ahead has begun the next, and one 140 ms ahead the one after.
-async fn assert_window_reaches_a_clock(ahead_ms: u64, calls: usize) -> Result<()> {
+async fn the_window_ends_no_sooner_than_the_tick_of_any_site_that_is_not_missing_for_its_clock() -> Result<()>
+{
+    let (ahead_ms, calls) = (390, 3);
     let cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await?;
     all_are_present(&cluster).await?;
     let unix_ms = || u64::try_from(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis()).unwrap();
