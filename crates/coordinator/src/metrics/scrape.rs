@@ -232,7 +232,7 @@ impl Families {
 
     /// Those that fire come first. A value from before `since` is left out, as it would show as a flat line.
     fn add_groups(&mut self, replica: &Replica, served: &ServedRule, since: Tick) {
-        let names = served.rule.group_label_names();
+        let names = series_labels(served.rule.group_label_names());
         for group in &served.some_active_groups(GROUP_SERIES_MAX) {
             let own = names
                 .iter()
@@ -302,6 +302,15 @@ impl Families {
     }
 }
 
+/// A page may have the label `__name__`, but in a series that is the metric's name.
+fn series_labels(of_page: Vec<String>) -> Vec<String> {
+    let mut free = String::from("group___name__");
+    while of_page.contains(&free) {
+        free.insert_str(0, "group_");
+    }
+    of_page.into_iter().map(|name| if name == "__name__" { free.clone() } else { name }).collect()
+}
+
 /// A label's value as OpenMetrics writes it.
 fn escaped(value: &str) -> String {
     value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
@@ -309,6 +318,13 @@ fn escaped(value: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn no_label_of_a_group_takes_the_place_of_its_metrics_name() {
+        let labels = |names: [&str; 2]| super::series_labels(names.map(String::from).into());
+        assert_eq!(labels(["__name__", "host"]), ["group___name__", "host"]);
+        assert_eq!(labels(["__name__", "group___name__"]), ["group_group___name__", "group___name__"]);
+    }
+
     #[test]
     fn a_key_cannot_end_its_label_or_its_line() {
         assert_eq!(super::escaped("a\\\"} 1\nup"), r#"a\\\"} 1\nup"#);
