@@ -8,7 +8,7 @@ use ::csv::{QuoteStyle, WriterBuilder};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::binding::RowCheck;
-use super::records::{Cell, LINE_ENDS, Record, Records, line_ends};
+use super::records::{Cell, DELIMITERS, LINE_ENDS, Record, Records, line_ends};
 use super::{Row, Table, check_columns, column_name, number};
 use crate::Rule;
 
@@ -92,6 +92,14 @@ fn check_shape(record: &Record<'_>, header: &Record<'_>, delimiter: char) -> Res
     if record.used_cells().len() > columns || may_be_shifted {
         return Err(format!(
             "the row has more cells than the header on line {}; put a cell with a {delimiter:?} in quotes, and no title above the header",
+            header.line
+        ));
+    }
+    let key = &record.cells[0];
+    let has_delimiter = key.text.split(DELIMITERS).skip(1).any(|rest| !rest.starts_with(' '));
+    if record.cells.len() < columns && !key.is_quoted && has_delimiter {
+        return Err(format!(
+            "the row has too few cells, and seems to have another delimiter than the header on line {}; part its cells with {delimiter:?}, or put its key in quotes",
             header.line
         ));
     }

@@ -4,7 +4,7 @@
 
 use std::borrow::Cow;
 
-const DELIMITERS: [char; 3] = [',', ';', '\t'];
+pub(super) const DELIMITERS: [char; 3] = [',', ';', '\t'];
 pub(super) const LINE_ENDS: [char; 2] = ['\n', '\r'];
 
 /// A cell, without its quotes and the spaces around it.

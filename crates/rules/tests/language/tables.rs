@@ -99,6 +99,18 @@ fn what_could_be_read_in_two_ways_is_refused_before_any_rule_reads_it() {
 }
 
 #[test]
+fn a_row_with_another_delimiter_than_its_files_is_refused() {
+    for file in ["k;most;owner\na,1%,x", "k,most\na\t1", "k,most,owner\na;0,5%;x", "k\tmost\na;1"] {
+        let found = Table::from_csv(file.as_bytes(), &[]).map(drop).unwrap_err();
+        assert!(found.starts_with("line 2: the row has too few cells"), "{found}");
+    }
+    for file in ["k;most\nAcme, Inc", "k;most\na,b;", "k;most\n\"a,b\"", "k,most\na;b,1", "k\na;b"] {
+        let table = Table::from_csv(file.as_bytes(), &[]).unwrap();
+        assert!(Table::from_csv(&table.to_csv(), &[]).is_ok(), "{file}");
+    }
+}
+
+#[test]
 fn a_row_that_no_key_can_match_is_refused() {
     let source = "fields.tier = { type = 'category', values = ['gold', 'free'] }\n[[rule]]\nname = 'r'\nvalue = 'count()'\n\
                   by = ['tier']\ntable = 't'\nabove = { column = 'most' }";
