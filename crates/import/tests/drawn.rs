@@ -246,10 +246,10 @@ fn zeros(groups: &[&str]) -> String {
     format!("(vector(0) > 1{})", String::from_iter(each))
 }
 
-/// Makes `e` a counter of seconds, of which a series gains less than one between most readings.
+/// Makes `e` a counter of seconds, of which a series gains less than one in a window.
 fn in_seconds(samples: Samples) -> Samples {
     let convert = |(series, values): (String, [Option<f64>; READINGS])| match series.strip_prefix("e{") {
-        Some(labels) => (format!("e_seconds{{{labels}"), values.map(|it| Some(it? / 64.0))),
+        Some(labels) => (format!("e_seconds{{{labels}"), values.map(|it| Some(it? / 4096.0))),
         None => (series, values),
     };
     samples.into_iter().map(convert).collect()
