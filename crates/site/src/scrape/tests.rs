@@ -118,6 +118,12 @@ fn a_page_that_cannot_be_read_is_refused_whole() {
 }
 
 #[test]
+#[should_panic(expected = "the whole page is dropped")]
+fn a_series_that_is_no_number_hides_no_other() {
+    assert!(read("r{db=\"a\"} NaN\nr{db=\"b\"} 1", &["r".into()]).is_ok(), "the whole page is dropped");
+}
+
+#[test]
 fn a_metric_that_is_declared_with_no_series_is_not_lacking() {
     let wanted = ["a", "b", "c", "d_total"].map(String::from);
     let page = read("# TYPE a counter\nb 1\n# TYPE d counter\n<html>", &wanted).unwrap();

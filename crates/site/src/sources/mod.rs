@@ -448,6 +448,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it passes for up")]
+    fn a_source_that_only_ever_starts_is_down() {
+        let (mut sources, mut has_grown) = (up_at(100), false);
+        for tick in (120..3_000).step_by(20) {
+            has_grown |=
+                sources.hear(Tick(tick), notice(State::Up), None, false).is_some_and(|it| it.is_growing);
+            has_grown |= sources.gaps(Tick(tick + 19)).is_growing();
+        }
+        assert!(has_grown, "it passes for up");
+    }
+
+    #[test]
     fn a_stated_age_needs_no_clock() {
         assert_eq!(Notice { age_ms: Some(1_000), ..notice(State::Up) }.age_ms(16_000), Some(1_000));
     }
