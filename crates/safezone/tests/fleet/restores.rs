@@ -156,6 +156,23 @@ async fn a_site_that_has_restarted_still_disputes_a_restored_row() {
     assert!(loosened["status"] == "UNCERTAIN" && loosened["incident"].is_null(), "{loosened}");
 }
 
+/// See journal/bugs/store-save-saves-a-store-that-is-behind.md.
+#[tokio::test]
+#[should_panic(expected = "the lost store was saved")]
+async fn a_lost_store_is_not_saved_before_any_site_has_reached_it() {
+    let mut cluster = Cluster::start(Spec::new(BINARY, BUSY, 2)).await.unwrap();
+    until(&cluster, "busy", "status", "SAFE").await;
+    witness(&cluster, [0, 1]).await;
+    [0, 1].into_iter().for_each(|site| cluster[Node::Site(site)].kill());
+    cluster.wipe(COORDINATOR).unwrap();
+    cluster.restart(COORDINATOR).await.unwrap();
+    let has_rules = async || cluster.get(COORDINATOR, "/v1/config").await;
+    wait_until("it serves its configuration", PATIENCE, has_rules).await.unwrap();
+    let mut save = Command::new(BINARY);
+    save.args(["store", "save", "--url", &any_coordinator(&cluster)]).arg(cluster.dir().join("saved"));
+    assert!(!save.status().unwrap().success(), "the lost store was saved");
+}
+
 #[tokio::test]
 async fn a_store_that_has_lost_an_accepted_loss_is_behind_until_its_cuts_name_that_again() {
     let mut cluster = Cluster::start(Spec::new(BINARY, BUSY, 2)).await.unwrap();
