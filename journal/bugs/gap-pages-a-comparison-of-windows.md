@@ -18,4 +18,4 @@ A refusal, a source that was stopped with SIGTERM, and a gap that has ended are 
 
 **Tests.** `a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow` and `a_fall_against_the_past_pages_although_a_source_of_its_site_is_down`. These are expected to fail: `a_gap_takes_no_short_window_above_a_long_one`, `a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later` and `a_fall_against_the_past_pages_although_its_site_refuses_some_records`.
 
-**Cost.** A large source that dies pages as a fall against the past, although its service may be well. The leader cannot tell the two apart, and a lost page is worse.
+**Cost.** A large source that dies pages as a fall against the past, although its service may be well. The leader cannot tell the two apart, and a lost page is worse. `a_dead_source_pages_no_fall_against_the_past` is expected to fail.

@@ -19,4 +19,5 @@ Now time voids neither a confirmation nor a retirement, and any edit from over a
 **Cost.** A site that is added again while it still fails pages anew. A script that moves a rule's last site in an incident gets 400.
 
 **What is left.** `sites restore` is never refused, and keeps such pages open, as does an incident that opens while the edit is being stored. `a_page_ends_when_its_rules_last_site_is_relabelled_unconfirmed` is expected to fail.
+A page also stays open if its site is retired while the rule's `sites` is mistyped, and that is undone over a lease later: the edit voids the retirement. A tester of the operator's tools found that, with `retirement-under-a-typo-strands-pages`, and `a_page_ends_whose_site_was_retired_while_its_rule_was_mistyped` is expected to fail.
 By reading, a mistake in a rule's `sites` still ends its incidents if it selects only the sites that were retired or relabelled under a lease before. Pages also stay open if a new leader stores an edit before it has stored their endings.

@@ -23,4 +23,4 @@ Now a share waits only if the records that the site lacks, taken to be as before
 
 **What is left.** A site that is still short of records after that second can take a share across, or back. That is [the slow shipper's bug](site-restart-pages-before-its-shipper-catches-up.md), and `a_returning_site_takes_no_share_across_while_its_window_fills` is expected to fail.
 With the script `returning-site-pages-a-share`, by a tester of the connectors, a rule without keys still paged within that second, as a site that `tail` feeds woke.
-By reading, the gap that the site then reports makes its empty sums its stand-in. There was no time to try keeping the earlier one.
+By reading, the gap that the site then reported made its empty sums its stand-in. [The earlier one is now kept](woken-site-pages-a-fall.md), but that script was not run again.

@@ -207,7 +207,7 @@ impl Reading<'_> {
     }
 
     /// Whether the value would not be back if every site were like this one.
-    fn is_seen_failing(&self, site: SiteId) -> bool {
+    pub fn is_seen_failing(&self, site: SiteId) -> bool {
         if !self.absences.is_at_hand(site) {
             // One that no longer counts will never return, so a site that has taken its place answers for it.
             return self.is_complete(site)

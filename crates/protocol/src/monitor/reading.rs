@@ -82,14 +82,15 @@ impl Reading<'_> {
         // Input that never counted may hold an incident, and may neither delay nor end one.
         if state.incident.is_some() && self.store_lacks.is_some() {
             sides.is_hidden = sides.is_presumed_back;
-        } else if state.incident.is_some()
-            && !self.absences.fires_on_silence
-            && sides.is_presumed_back
-            && self.refusal().is_some()
-        {
-            sides.is_hidden = !self.is_over(GapKind::Refused);
+        } else if state.incident.is_some() && sides.is_presumed_back {
+            sides.is_hidden = self.is_hidden_by_a_refusal();
         }
         sides
+    }
+
+    /// Whether its incident may be going on in records that a site has turned away.
+    pub fn is_hidden_by_a_refusal(&self) -> bool {
+        !self.absences.fires_on_silence && self.refusal().is_some() && !self.is_over(GapKind::Refused)
     }
 
     /// The refused input or the lost edit to name, if that is all that keeps an incident from ending.
@@ -256,14 +257,18 @@ impl Reading<'_> {
     }
 
     /// The sites that have gone missing during its incident, and may be at fault for all that is known. Either it has no sums
-    /// of theirs, or its key is only forgotten, which a single record of theirs would undo. They get a lease to bring that
-    /// record. After that, only the [blamed sites](Self::blamed_sites) hold such a key.
+    /// of theirs, or its key is only forgotten or short of records, which a few records of theirs would undo. They get a lease
+    /// to bring those. After that, only the [blamed sites](Self::blamed_sites) hold such a key.
     pub fn unknown_sites(&self) -> impl Iterator<Item = SiteId> {
         let may_fail = LazyCell::new(|| self.may_more_records_fail() && !self.has_mended_in_sight());
+        let presumed = || self.absences.presume(self.key, self.sums, self.as_at_start(GapKind::Unseen));
+        let needs_records = LazyCell::new(move || {
+            self.is_forgotten() || (self.has_too_few_records() && self.lacks_only_records(&presumed()))
+        });
         let has_left =
             |it: &&Absent<'_>| self.state.incident.is_some() && it.is_missing() && !self.had_left(it);
         let is_unknown = move |it: &&Absent<'_>| match it.stand_in {
-            Some(last) => self.is_forgotten() && self.absences.tick < last.since + self.absences.lease_ticks,
+            Some(last) => self.absences.tick < last.since + self.absences.lease_ticks && *needs_records,
             None => self.is_forgotten() || *may_fail,
         };
         self.absences.sites.iter().filter(has_left).filter(is_unknown).map(|it| it.site)

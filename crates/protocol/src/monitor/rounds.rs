@@ -68,15 +68,18 @@ impl<P: Prover + ?Sized> Monitor<P> {
         true
     }
 
-    pub(super) fn take_last_words(&mut self, now: Now) {
+    pub(super) fn take_last_words(&mut self, now: Now, scope: &Scope) {
         for (site, word) in self.prover.take_last_words() {
-            self.stand_ins.add(self.subject.names.rule(), site, word, now.tick());
+            if !(scope.was_returning(site, word.tick) && self.stand_ins.keep_from_before_return(site, &word))
+            {
+                self.stand_ins.add(self.subject.names.rule(), site, word, now.tick());
+            }
         }
     }
 
     /// Takes in all of a round but its findings, which it gives to be judged.
     pub(super) fn take(&mut self, now: Now, mut round: Round, scope: &Scope) -> Work {
-        self.take_last_words(now);
+        self.take_last_words(now, scope);
         self.note_gap(&round, scope);
         let (tick, subject, is_put_off) = (round.tick, &self.subject, self.awaits_returns(now, scope));
         let earlier_flaw = match (round.is_fresh, round.is_of_all_keys) {
@@ -165,6 +168,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
             Err(_) => Some((site, Lack::Missing(scope.missing_since(site).unwrap_or(tick)))),
         };
         let lacks = BTreeMap::from_iter(scope.members.iter().filter_map(lack));
+        for (site, _) in lacks.iter().filter(|(_, lack)| matches!(lack, Lack::Gaps(_))) {
+            stand_ins.take_back(*site, tick);
+        }
         stand_ins.never_heard.follow(scope, basis.cut.as_deref());
         let lost_since = |(&site, lack): (&SiteId, &Lack)| match lack {
             Lack::Missing(since) => Some((site, scope.departure(site).map_or(*since, |it| it.missed))),
@@ -219,6 +225,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
             absences.restarted =
                 restarted.iter().filter_map(|it| Some((**it, stand_ins.before_return(it.site)?))).collect();
             absences.given_up = stand_ins.never_heard.given_up_at(tick).collect();
+            let away = scope.excluded.iter().filter(|site| at_hand.binary_search(site).is_err());
+            absences.long_excused =
+                away.filter_map(|site| stand_ins.of(*site)).filter(|it| !it.is_fresh_at(tick)).collect();
             absences.downtimes = scope.restarts().filter_map(downtime).collect();
             absences.are_all_refilling =
                 at_hand.iter().all(|it| stand_ins.before_refilling(*it, tick).is_some());

@@ -233,6 +233,23 @@ impl StandIns {
         self.of(site).or(self.returning.get(&site))
     }
 
+    /// A site may learn of a gap only just after its return. What it had said before it left then stands in again, as if it
+    /// had returned with that gap.
+    pub fn take_back(&mut self, site: SiteId, tick: Tick) {
+        if let (None, Some(before)) =
+            (self.of(site), self.returning.get(&site).filter(|it| it.is_fresh_at(tick)))
+        {
+            self.by_site.insert(site, before.clone());
+            self.has_news = true;
+        }
+    }
+
+    /// The same in place of a `word` from the moment of that return, which lacks the same input. False if that word is the best.
+    pub fn keep_from_before_return(&mut self, site: SiteId, word: &LastWord) -> bool {
+        self.take_back(site, word.tick);
+        self.of(site).is_some_and(|it| it.word.log == word.log && it.since <= word.tick)
+    }
+
     /// Whether the store should have the sites' sums again, since this was last asked.
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_news)

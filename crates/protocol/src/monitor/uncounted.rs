@@ -22,10 +22,13 @@ impl Reading<'_> {
             paged.filter(|_| is_kept || (with_excused.is_some() && self.seen() == Some(Level::Back)));
         let filled = may_page.then(|| all.with_records_not_taken()).flatten();
         let explains = may_page && all.is_explained(filled.as_deref(), with_excused.is_some());
+        let is_back_and_failing =
+            |site: &SiteId| self.absences.is_at_hand(*site) && self.is_seen_failing(*site);
         Uncounted {
             explains,
             stops_wait: explains && (filled.is_none() || all.is_explained(None, with_excused.is_some())),
             may_fail_elsewhere: !self.absences.fires_on_silence,
+            resumes: may_page && paged.is_some_and(|kept| kept.holders.iter().any(is_back_and_failing)),
             holders: holders.and_then(|state| Reading { state, ..all }.uncounted_holders()),
         }
     }
@@ -61,8 +64,7 @@ impl Reading<'_> {
             return false;
         }
         let (absences, sums) = (self.absences, filled.unwrap_or(self.sums));
-        let sums =
-            absences.before_restarts(self.key, self.sums).filter(|_| has_excused).unwrap_or(sums.into());
+        let sums = absences.before_restarts(self.key, sums).filter(|_| has_excused).unwrap_or(sums.into());
         let sums = absences.presume(self.key, &sums, self.as_if_calm());
         // In a rolling maintenance some site's share is always unknown.
         let may_lack_a_share = absences.fires_on_silence
@@ -77,8 +79,9 @@ impl Reading<'_> {
 
     fn uncounted_holders(&self) -> Option<Vec<SiteId>> {
         let before = self.absences.before_restarts(self.key, self.sums).filter(|_| !self.is_forgotten());
-        let is_over =
-            self.is_over(GapKind::Unseen) && before.is_none_or(|sums| self.level(&sums) == Some(Level::Back));
+        let is_over = self.is_over(GapKind::Unseen)
+            && before.is_none_or(|sums| self.level(&sums) == Some(Level::Back))
+            && !self.is_hidden_by_a_refusal();
         let missing = self.absences.sites.iter().filter(|it| it.is_missing());
         let may_hold = missing.filter(|it| self.excused.contains(&it.site) || !self.had_left(it));
         (!is_over).then(|| may_hold.map(|it| it.site).collect())

@@ -589,23 +589,29 @@ fn a_customer_pages_whose_site_does_not_return_from_a_maintenance_with_a_takeove
     }
 }
 
-/// See journal/bugs/maintenance-parts-a-status-from-its-page.md.
 #[test]
-#[should_panic(expected = "the customer has not paged")]
 fn a_customer_pages_once_its_only_site_has_been_away_on_maintenance_for_two_minutes() {
-    let mut stage = with_a_customer_of_one_site("");
-    stage.run_to(70.0);
-    let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
-    stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
-    stage.run(1_000);
-    stage.stop(0);
-    stage.run_to(220.0);
-    assert_eq!(told(&stage), ["firing"], "the customer has not paged");
+    for (wait, takes_over) in ["", "for = '12s'"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut stage = with_a_customer_of_one_site(wait);
+        stage.run_to(70.0);
+        let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+        stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+        stage.run(1_000);
+        stage.cut_off.insert((0, 0));
+        for (at, pages) in [(185.0, 0), (if wait.is_empty() { 220.0 } else { 240.0 }, 1), (280.0, 1)] {
+            stage.run_to(at);
+            assert_eq!(told(&stage).len(), pages, "at {at} s: {takes_over} {wait}");
+            if takes_over {
+                stage.restore(stage.back_up());
+            }
+        }
+        bring_back(&mut stage, 0);
+        stage.run(25_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{takes_over} {wait}");
+    }
 }
 
-/// See journal/bugs/maintenance-parts-a-status-from-its-page.md.
 #[test]
-#[should_panic(expected = "the customer has not paged")]
 fn a_customer_pages_whose_one_site_dies_while_its_other_is_on_maintenance() {
     let mut stage = with_a_customer_of_one_site("");
     stage.set(1, "acme", [1_000, 100]);
@@ -616,6 +622,36 @@ fn a_customer_pages_whose_one_site_dies_while_its_other_is_on_maintenance() {
     (0..2).for_each(|site| stage.stop(site));
     stage.run_to(270.0);
     assert_eq!(told(&stage), ["firing"], "the customer has not paged");
+}
+
+#[test]
+fn a_customer_pages_nobody_for_two_minutes_of_its_only_sites_maintenance() {
+    for (excused_at, wait) in [(70.0, ""), (70.0, "for = '12s'"), (90.0, "")] {
+        let mut stage = with_a_customer_of_one_site(wait);
+        stage.run_to(70.0);
+        stage.cut_off.insert((0, 0));
+        stage.run_to(excused_at);
+        let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+        stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+        stage.run_to(185.0);
+        bring_back(&mut stage, 0);
+        stage.run_to(230.0);
+        assert_eq!((told(&stage), stage.stored_alerts()), (vec![], 0), "{excused_at} {wait}");
+    }
+}
+
+#[test]
+fn a_customer_whose_traffic_moves_during_its_sites_maintenance_pages_nobody() {
+    let mut stage = with_a_customer_of_one_site("");
+    stage.run_to(70.0);
+    let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+    stage.run(1_000);
+    stage.stop(0);
+    stage.run_to(150.0);
+    stage.set(1, "acme", [1_000, 100]);
+    stage.run_to(270.0);
+    assert_eq!(told(&stage), [""; 0]);
 }
 
 #[test]
@@ -663,9 +699,8 @@ fn a_failing_customer_does_not_page_again_after_a_moment_with_no_records_at_hand
     assert_eq!(told(&stage), ["firing"]);
 }
 
-#[test]
-#[should_panic(expected = "the page has ended in its failure")]
-fn a_customer_with_just_enough_records_stays_paged_when_a_site_leaves_with_its_newest() {
+/// A paged customer has just enough records, until site 0 stops with the newest at 50 s.
+fn without_the_newest_record() -> Stage {
     let config = format!("{KEYED_CONFIG}value = 'mean(status >= 500)'\nabove = 0.3\nmin_records = 10");
     let mut stage = staged(&config, [0; 3]);
     for (site, records) in [0, 10, 0].into_iter().enumerate() {
@@ -676,8 +711,31 @@ fn a_customer_with_just_enough_records_stays_paged_when_a_site_leaves_with_its_n
     stage.set(0, "acme", [1; 2]);
     stage.stop(0);
     stage.set(1, "acme", [9; 2]);
+    stage
+}
+
+/// See journal/bugs/short-absence-pages-a-failing-customer-again.md.
+#[test]
+#[should_panic(expected = "the page has ended in its failure")]
+fn a_customer_with_just_enough_records_stays_paged_through_an_absence_of_over_a_lease() {
+    let mut stage = without_the_newest_record();
+    stage.run(25_000);
+    assert_eq!(told(&stage), ["firing"], "the page has ended in its failure");
+}
+
+#[test]
+fn a_customer_with_just_enough_records_stays_paged_when_a_site_leaves_with_its_newest() {
+    let mut stage = without_the_newest_record();
     stage.run(8_000);
     assert_eq!(told(&stage), ["firing"], "the page has ended in its failure");
+    stage.restart(0);
+    stage.run(15_000);
+    assert_eq!(told(&stage), ["firing"], "it has paged again");
+
+    stage.stop(2);
+    stage.set(1, "acme", [8; 2]);
+    stage.run(23_000);
+    assert_eq!(told(&stage), ["firing", "resolved"], "a dead bystander holds it");
 }
 
 #[test]
@@ -757,4 +815,52 @@ fn a_holder_that_returns_well_swallows_no_failure_that_a_bystander_makes_uncerta
         stage.run(3_000);
         assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
     }
+}
+
+/// See journal/bugs/dead-region-never-pages.md.
+#[test]
+#[should_panic(expected = "the outage has not paged")]
+fn a_low_total_pages_once_all_of_its_sites_are_dead_and_others_are_heard() {
+    let mut stage = staged(&totals("below = 50\nsites = \"region == 'eu'\"")[0], [100; 3]);
+    stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("region".into(), "eu".into()));
+    stage.run_to(50.0);
+    assert_eq!(told(&stage), [""; 0]);
+    stage.stop(0);
+    stage.run_to(220.0);
+    assert_eq!(told(&stage), ["firing"], "the outage has not paged");
+}
+
+/// See journal/bugs/restart-pages-one-outage-twice.md.
+#[test]
+#[should_panic(expected = "it has paged again")]
+fn an_outage_everywhere_pages_once_although_its_largest_site_leaves_before_the_others_cross() {
+    let mut stage = staged(&totals("above = 270")[0], [0; 3]);
+    set_totals(&mut stage, [900, 60, 60]);
+    stage.run_to(40.0);
+    assert_eq!(told(&stage), ["firing"]);
+    stage.stop(0);
+    stage.run(4_000);
+    set_totals(&mut stage, [900, 200, 200]);
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing"], "it has paged again");
+}
+
+/// See journal/bugs/page-outlives-its-rules-last-site.md.
+#[test]
+#[should_panic(expected = "the page is still open")]
+fn a_page_ends_whose_site_was_retired_while_its_rule_was_mistyped() {
+    let [config, ..] = configs("sites = \"region == 'eu'\"");
+    let mut stage = Stage::with_config(1, &config);
+    stage.run(3_000);
+    stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "eu".into()));
+    set_failing(&mut stage, 1, true);
+    stage.run(10_000);
+    stage.apply_rules(&config.replace("'eu'", "'ue'"));
+    stage.run(3_000);
+    stage.edit_fleet(|fleet| fleet.sites[1].retired = true);
+    stage.run(15_000);
+    assert_eq!(told(&stage), ["firing"]);
+    stage.apply_rules(&config);
+    stage.run(15_000);
+    assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open");
 }

@@ -73,6 +73,51 @@ fn a_page_ends_once_its_excused_site_is_back_and_well_or_has_had_two_minutes() {
     }
 }
 
+/// A site starts again, and will never have its records from `since` until now.
+fn restart_with_a_gap(stage: &mut Stage, site: usize, since: f64, now: f64) {
+    stage.run_to(now);
+    let (from, through) = (Stage::tick_ending(since), Stage::tick_ending(now));
+    stage.gaps[site] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+    stage.restart_with(site, true);
+}
+
+#[test]
+fn a_kept_page_stays_open_while_the_gap_of_a_restart_may_hide_its_failure() {
+    for config in totals("above = 270") {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '30s'"), [1; 3]);
+        excuse(&mut stage);
+        set_totals(&mut stage, [300, 1, 1]);
+        stage.run_to(60.0);
+        stage.stop(0);
+        set_totals(&mut stage, [200, 1, 1]);
+        restart_with_a_gap(&mut stage, 0, 60.0, 72.0);
+        stage.run_to(90.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        stage.run_to(102.0);
+        stage.gaps = Default::default();
+        stage.run_to(115.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn restarts_on_maintenance_in_a_row_page_no_low_total() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '60s'"), [150, 120, 30]);
+        for (site, left, totals) in [(0, 32.0, [110, 120, 30]), (1, 52.0, [110, 88, 30])] {
+            let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+            stage.edit_fleet(|fleet| fleet.sites[site].maintenance = Some(leave));
+            stage.run_to(left);
+            stage.stop(site);
+            set_totals(&mut stage, totals);
+            restart_with_a_gap(&mut stage, site, left, left + 16.0);
+        }
+        stage.run_to(85.0);
+        assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
+        assert_eq!(told(&stage), [""; 0], "{config}");
+    }
+}
+
 #[test]
 fn a_page_that_waits_for_an_excused_site_swallows_no_failure_elsewhere() {
     for config in totals("above = 270") {
@@ -476,6 +521,26 @@ fn a_paused_site_pages_nobody_before_its_shippers_have_caught_up() {
 }
 
 #[test]
+fn a_paused_site_pages_no_low_total_although_it_learns_of_its_gap_only_after_its_return() {
+    for (config, after_ms) in totals("below = 270").iter().flat_map(|it| [(it, 300), (it, 600)]) {
+        let mut stage = staged(config, [100; 3]);
+        stage.cut_off.insert((0, 0));
+        set_totals(&mut stage, [0, 100, 100]);
+        stage.run_to(45.0);
+        bring_back(&mut stage, 0);
+        stage.run(after_ms);
+        let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(45.0));
+        stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: true }]);
+        stage.run_to(52.0);
+        assert!(matches!(status(&stage), Status::Firing(_)), "{after_ms} {config}");
+        assert_eq!(told(&stage), [""; 0], "its return has paged: {after_ms} {config}");
+        set_totals(&mut stage, [0, 100, 0]);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing"], "{after_ms} {config}");
+    }
+}
+
+#[test]
 fn a_paused_site_takes_no_share_across_before_its_shippers_have_caught_up() {
     assert_no_share_pages_at_a_return(700);
 }
@@ -535,15 +600,38 @@ fn a_gap_takes_no_short_window_above_a_long_one() {
     assert_eq!(told(&stage), [""; 0], "the gap has paged");
 }
 
-/// See journal/bugs/maintenance-parts-a-status-from-its-page.md.
 #[test]
-#[should_panic(expected = "it waits again")]
 fn a_rule_fires_as_soon_as_its_failing_site_is_back_from_maintenance() {
-    let mut stage = kept_for_an_excused_site(&totals("above = 270\nfor = '9s'")[0]);
-    bring_back(&mut stage, 0);
-    stage.run(3_000);
-    assert_eq!(told(&stage), ["firing"]);
-    assert!(matches!(status(&stage), Status::Firing(_)), "it waits again");
+    for (wait, deadline_ms) in [("9s", 3_000), ("15s", 10_000)] {
+        let configs = totals(&format!("above = 270\nfor = '{wait}'"));
+        for (config, takes_over) in configs.iter().flat_map(|it| [(it, false), (it, true)]) {
+            let mut stage = kept_for_an_excused_site(config);
+            if takes_over {
+                stage.restore(stage.back_up());
+                stage.run(5_000);
+            }
+            bring_back(&mut stage, 0);
+            stage.run(deadline_ms);
+            assert_eq!(told(&stage), ["firing"], "{takes_over} {config}");
+            assert!(matches!(status(&stage), Status::Firing(_)), "it waits again: {takes_over} {config}");
+        }
+    }
+}
+
+#[test]
+fn a_failure_elsewhere_waits_out_its_for_although_a_page_is_kept() {
+    for (config, returns) in totals("above = 270\nfor = '9s'").iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut stage = kept_for_an_excused_site(config);
+        set_totals(&mut stage, [1; 3]);
+        stage.run(3_000);
+        set_totals(&mut stage, [1, 900, 1]);
+        if returns {
+            bring_back(&mut stage, 0);
+        }
+        stage.run(8_000);
+        assert!(matches!(status(&stage), Status::Safe(_)), "{returns} {config}");
+    }
 }
 
 /// A stage of a rule that compares 20 s with the 20 s before, and the way to set site 0's counts of those.
@@ -608,6 +696,24 @@ fn a_fall_against_the_past_pages_although_its_site_refuses_some_records() {
     assert_fall_pages_in_a_gap(Caveat::LateRecords);
 }
 
+/// See journal/bugs/gap-pages-a-comparison-of-windows.md.
+#[test]
+#[should_panic(expected = "a dead source has paged")]
+fn a_dead_source_pages_no_fall_against_the_past() {
+    let (mut stage, set) = with_a_past("below = 0.75");
+    stage.windows = [[1_100; 2]; 3];
+    set(&mut stage, 1_800, 1_800);
+    stage.run_to(30.0);
+    stage.changes.clear();
+    refuse(&mut stage, Caveat::SourceDown);
+    for second in 3..=20 {
+        set(&mut stage, 1_800 - 90 * second, 1_800);
+        stage.run(1_000);
+    }
+    assert!(matches!(status(&stage), Status::Firing(_)));
+    assert_eq!(told(&stage), [""; 0], "a dead source has paged");
+}
+
 /// Site 0 lacks a small part of its input, and then all of its traffic truly stops.
 fn assert_fall_pages_in_a_gap(cause: Caveat) {
     let (mut stage, set) = with_a_past("below = 0.75");
@@ -621,4 +727,25 @@ fn assert_fall_pages_in_a_gap(cause: Caveat) {
     stage.run_to(70.0);
     assert!(matches!(status(&stage), Status::Firing(_)));
     assert_eq!(told(&stage), ["firing"], "the fall has not paged");
+}
+
+/// See journal/bugs/woken-site-pages-a-fall.md.
+#[test]
+#[should_panic(expected = "the gap has paged")]
+fn a_gap_pages_no_calm_key_for_a_fall_against_the_past() {
+    let rule = "value = 'count() / count() offset 20s'\nwindow = '20s'\nbelow = 0.75";
+    let mut stage = Stage::with_config(1, &format!("{}{rule}", crate::stage::KEYED_CONFIG));
+    let windows = stage.rules().rules()[0].windows.clone();
+    let sums = |now| [0, 1].map(|nth| if windows[nth].offset_ticks == 0 { now } else { 1_000 });
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    (0..3).for_each(|site| stage.set(site, "acme", sums(1_000)));
+    stage.run_to(60.0);
+    stage.changes.clear();
+    stage.stop(0);
+    stage.set(0, "acme", sums(100));
+    stage.run_to(77.0);
+    assert_eq!(told(&stage), [""; 0]);
+    restart_with_a_gap(&mut stage, 0, 60.0, 78.0);
+    stage.run(5_000);
+    assert_eq!(told(&stage), [""; 0], "the gap has paged");
 }

@@ -19,6 +19,8 @@ pub(in crate::monitor) struct Uncounted {
     pub may_fail_elsewhere: bool,
     /// The sites to wait for, in order, if the failure may be going on there.
     pub holders: Option<Vec<SiteId>>,
+    /// Whether a site that a kept page waits for has just returned, and is failing. The alert was never seen to be back with it.
+    pub resumes: bool,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -1,0 +1,17 @@
+# A site that woke from a pause paged a fall
+
+**Partly fixed.** Found by a tester of the operator's tools, with `woken-site-pages-a-fall`. ff81bee6 has it too, but its page resolves after 0.5 s.
+
+**How it showed.** A site that `scrape` feeds had 60% of steady traffic, and was paused for 8 s. As it woke, a low total and a fall against the past paged, in 3 of 4 runs.
+
+**Cause.** The site learns of its gap only from its shipper, a moment after its first cut. The leader had dropped its stand-in at that cut, and took its drained sums for those from before the gap.
+
+**Fix.** If a site reports a gap within a second of its return, its sums from before the absence stand in, as if it had returned with that gap. Neither rule paged in 4 of 4 runs.
+
+**What failed.** Only passing over the drained sums left a keyed rule with no stand-in, since it hears of the gap before its next sums.
+
+**Test.** `a_paused_site_pages_no_low_total_although_it_learns_of_its_gap_only_after_its_return`.
+
+**Cost.** A true fall at such a site waits as it does in any gap.
+
+**What is left.** With `by`, a fall against the past still pages, after a restart too. The leader has no sums of a calm key under such a rule, so it has nothing to fill the gap with. `a_gap_pages_no_calm_key_for_a_fall_against_the_past` is expected to fail.
