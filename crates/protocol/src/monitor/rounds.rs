@@ -1,6 +1,7 @@
 //! Taking in a prover's rounds: what each can be used for, and what its sums lack.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use super::alert::Uncounted;
 use super::past::Unjudged;
@@ -212,13 +213,18 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let lease_ticks = subject.lease_ms / TICK_MS;
         // Shippers get a lease to send what they have kept meanwhile.
         let downtime = |&Return { site, tick: through, .. }: &Return| {
-            let stand_in = stand_ins.before_refilling(site, tick).filter(|_| tick < through + lease_ticks)?;
+            // Its stand-in is in force until a round has had all its sums. That fills its unseen gaps in any case.
+            let is_seen =
+                lacks.get(&site).is_none_or(|it| matches!(it, Lack::Gaps(gaps) if !gaps.has_unseen()));
+            let stand_in = stand_ins.before_refilling(site, tick).or(stand_ins.of(site).filter(|_| is_seen));
+            let stand_in = stand_in.filter(|_| tick < through + lease_ticks)?;
             let gap = Gap {
                 from: stand_in.word.tick.max(stand_in.since - lease_ticks).min(through),
                 ..Gap::up_to(Caveat::InputBlocked, through)
             };
             Some((site, Gaps::from_iter([gap]), stand_in))
         };
+        let downtimes = Rc::<[_]>::from_iter(scope.restarts().filter_map(downtime));
         let absences_of = |lacks: BTreeMap<SiteId, Lack>, restarted: &[&Return]| {
             let sites = lacks.into_iter().filter_map(absent).collect();
             let mut absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
@@ -228,7 +234,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             let away = scope.excluded.iter().filter(|site| at_hand.binary_search(site).is_err());
             absences.long_excused =
                 away.filter_map(|site| stand_ins.of(*site)).filter(|it| !it.is_fresh_at(tick)).collect();
-            absences.downtimes = scope.restarts().filter_map(downtime).collect();
+            absences.downtimes = downtimes.clone();
             absences.are_all_refilling =
                 at_hand.iter().all(|it| stand_ins.before_refilling(*it, tick).is_some());
             absences

@@ -95,8 +95,10 @@ impl Reading<'_> {
         let refusing = self.absences.sites.iter().filter_map(|it| match &it.lack {
             Lack::Gaps(gaps) => {
                 // A comparison is across for only an offset, so a guess for a dead source would outlast a true fall.
+                let gaps = gaps.iter().filter(|gap| is_low || !is_of_a_dead_source(gap));
+                let downtime = self.absences.downtimes.iter().filter(|(site, ..)| *site == it.site);
                 let gaps =
-                    Gaps::from_iter(gaps.iter().filter(|gap| is_low || !is_of_a_dead_source(gap)).cloned());
+                    Gaps::from_iter(gaps.chain(downtime.flat_map(|(_, gaps, _)| gaps.iter())).cloned());
                 self.not_taken(it.site, &gaps, it.stand_in?).map(|sums| (it.site, sums))
             }
             Lack::Missing(_) => {

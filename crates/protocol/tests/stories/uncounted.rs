@@ -211,6 +211,64 @@ fn a_low_total_pages_nobody_while_a_slow_shipper_has_yet_to_find_its_restarted_s
 }
 
 #[test]
+fn a_second_restart_pages_no_low_total_although_its_site_knows_only_of_the_first_gap() {
+    for config in totals("below = 270") {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '60s'"), [200, 50, 50]);
+        stage.stop(0);
+        set_totals(&mut stage, [160, 50, 50]);
+        restart_with_a_gap(&mut stage, 0, 30.0, 42.0);
+        stage.run_to(46.0);
+        stage.stop(0);
+        set_totals(&mut stage, [60, 50, 50]);
+        stage.run_to(76.0);
+        stage.restart_with(0, true);
+        stage.run(5_000);
+        assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.run(12_000);
+        assert_eq!(told(&stage), ["firing"], "its shipper has had a lease: {config}");
+    }
+}
+
+#[test]
+fn restarts_that_overlap_page_no_low_total() {
+    for (config, offset_ms) in
+        totals("below = 150").iter().flat_map(|it| (0..1_500).step_by(300).map(move |ms| (it, ms)))
+    {
+        let mut stage = staged(config, [100, 100, 0]);
+        stage.run(offset_ms);
+        for site in 0..2 {
+            stage.stop(site);
+            stage.run(6_000);
+        }
+        for (site, totals) in [(0, [0, 100, 0]), (1, [100, 0, 0])] {
+            set_totals(&mut stage, totals);
+            stage.restart_with(site, true);
+            stage.run(700);
+            set_totals(&mut stage, [100, 100, 0]);
+            stage.run(4_000);
+        }
+        assert_eq!(told(&stage), [""; 0], "{offset_ms} {config}");
+    }
+}
+
+/// See journal/bugs/outage-after-a-restart-pages-late.md.
+#[test]
+#[should_panic(expected = "the outage has not paged")]
+fn an_outage_that_an_ended_gap_cannot_explain_pages_by_its_deadline() {
+    let config = totals("below = 270")[0].replace("window = '10s'", "window = '60s'");
+    let mut stage = staged(&config, [240, 30, 30]);
+    stage.stop(0);
+    set_totals(&mut stage, [160, 30, 30]);
+    restart_with_a_gap(&mut stage, 0, 30.0, 50.0);
+    stage.run_to(70.0);
+    assert_eq!(told(&stage), [""; 0]);
+    set_totals(&mut stage, [80, 30, 30]);
+    stage.run(5_000);
+    assert_eq!(told(&stage), ["firing"], "the outage has not paged");
+}
+
+#[test]
 fn a_page_stays_withheld_once_its_site_is_missing() {
     let story = |stage: &mut Stage| {
         stage.cut_off.insert((0, 0));
