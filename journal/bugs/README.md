@@ -64,7 +64,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A new site was SAFE over records that its old seed file had not weighed](old-seed-file-weighs-records-otherwise.md)
 - [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
 - [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
-- [An outage pages late, or not at all, if stray lines go on](outage-beside-stray-lines-pages-late.md)
 - [An outage beside stray lines paged nobody](outage-beside-strays-is-never-paged.md)
 - [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
 - [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
