@@ -109,7 +109,7 @@ pub fn candidates(log: &Path, old_dirs: &[PathBuf]) -> Vec<(PathBuf, Naming)> {
         .collect()
 }
 
-pub fn uncompressed(name: &[u8]) -> &[u8] {
+fn uncompressed(name: &[u8]) -> &[u8] {
     COMPRESSED.iter().find_map(|ending| name.strip_suffix(ending.as_bytes())).unwrap_or(name)
 }
 

@@ -2,13 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io, iter, thread};
 
-use super::naming::{is_usual, uncompressed};
+use super::naming::is_usual;
 use super::source::{HEAD_BYTES, Source};
 use crate::files;
 
@@ -77,28 +76,6 @@ pub fn names(log: &Path) -> io::Result<Names> {
         names.extend(names_beside(&path).unwrap_or_default());
     }
     Ok(names)
-}
-
-/// The files that a link may have led to between two whose paths differ only in their digits, as dated ones do.
-pub fn names_between(first: &Path, last: &Path) -> Names {
-    let undated =
-        |name: &[u8]| Vec::from_iter(name.iter().map(|&it| if it.is_ascii_digit() { b'0' } else { it }));
-    if undated(first.as_os_str().as_bytes()) != undated(last.as_os_str().as_bytes()) {
-        return Names::new();
-    }
-    let (mut found, mut low, mut high) = (Names::new(), PathBuf::new(), PathBuf::new());
-    for (from, to) in iter::zip(first, last) {
-        low.push(from);
-        high.push(to);
-        let is_alike = |name: &[u8]| undated(uncompressed(name)) == undated(to.as_bytes());
-        found = match low == high {
-            true => Names::from([(low.clone(), 0)]),
-            false => found.keys().flat_map(|dir| names_in(dir, is_alike).unwrap_or_default()).collect(),
-        };
-        found.retain(|path, _| (&low..=&high).contains(&path));
-    }
-    found.retain(|path, _| path != first && path != last);
-    found
 }
 
 pub fn names_in(dir: &Path, is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<Names> {

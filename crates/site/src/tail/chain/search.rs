@@ -80,8 +80,6 @@ impl Chain {
         names.extend(self.place.namings.iter().flat_map(Naming::files));
         if let Some(former) = self.former_target() {
             names.extend(rotations::names(&former).unwrap_or_default());
-            let between = target_of(&self.log).map(|now| rotations::names_between(&former, now.as_ref()));
-            names.extend(between.into_iter().flatten());
             names.insert(former, 0);
         }
         Ok(names)

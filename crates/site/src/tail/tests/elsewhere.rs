@@ -78,36 +78,27 @@ fn link_to(bench: &Bench, name: &str, lines: String) {
 }
 
 #[test]
-fn a_link_that_moves_on_by_several_dated_files_during_a_stop_loses_nothing() {
-    for pattern in ["a.DAYHOUR.log", "DAY/HOUR/a.log"] {
-        let mut bench = Bench::new();
-        let name = |day: &str, hour: &str| pattern.replace("DAY", day).replace("HOUR", hour);
-        link_to(&bench, &name("09", "21"), "older\n".into());
-        link_to(&bench, &name("09", "22"), String::new());
-        let mut follower = bench.start();
-        bench.write("log", numbered(0..100));
-        bench.drain(&mut follower);
-        link_to(&bench, &name("09", "23"), numbered(100..200));
-        link_to(&bench, &name("10", "00"), numbered(200..300));
-        bench.compress(&name("10", "00"), &(name("10", "00") + ".gz"));
-        bench.write(&name("09", "23").replace("a.", "b."), "another log\n");
-        link_to(&bench, &name("10", "01"), numbered(300..400));
-        for _ in 0..2 {
-            bench.assert_counts(&mut bench.start(), 0..400);
-        }
-    }
+fn a_link_that_moves_on_takes_no_neighbours_log_along() {
+    let mut bench = Bench::new();
+    link_to(&bench, "09/web2.log", String::new());
+    let mut follower = bench.start();
+    bench.write("log", numbered(0..100));
+    bench.drain(&mut follower);
+    link_to(&bench, "10/web2.log", numbered(100..200));
+    bench.write("10/web1.log", "another log\n");
+    bench.assert_counts(&mut follower, 0..200);
 }
 
 #[test]
 #[should_panic(expected = "the site is not told")]
-fn a_link_that_moves_on_by_several_undated_files_during_a_stop_is_a_loss() {
+fn a_link_that_moves_on_by_several_files_during_a_stop_is_a_loss() {
     let mut bench = Bench::new();
-    link_to(&bench, "mon", String::new());
+    link_to(&bench, "a.09.log", String::new());
     let mut follower = bench.start();
     bench.write("log", numbered(0..100));
     bench.drain(&mut follower);
-    link_to(&bench, "tue", "skipped\n".into());
-    link_to(&bench, "wed", numbered(200..300));
+    link_to(&bench, "a.10.log", "skipped\n".into());
+    link_to(&bench, "a.11.log", numbered(200..300));
     let mut follower = bench.start();
     assert!(
         bench.drain(&mut follower).contains("skipped") || follower.lost_since().is_some(),
