@@ -15,7 +15,7 @@ So it now begins with the first tick in which most records are rejected, as for 
 
 **Tests.** `a_site_that_rejects_most_records_is_blind_through_silence_and_a_restart_until_it_takes_them`, `rejected_records_are_a_gap_from_the_first_of_them_and_stay_one` and `one_bad_batch_or_a_minority_of_bad_records_blinds_no_site`.
 
-**Cost.** A log in which most lines are not requests, as a container's may be, keeps its site's rules from being SAFE. A minority of rejected records still only opens a ticket, [also if the good batches are rare](strays-beside-rare-batches-blind-a-site.md).
+**Cost.** A log in which most lines are not requests, as a container's may be, keeps its site's rules from being SAFE. A minority of rejected records still only opens a ticket, unless [the good batches are rare](strays-beside-rare-batches-blind-a-site.md).
 If requests stop and only such lines go on, that is a gap too, so the page of a `below` total may wait as it does for any refused input.
 
 **What failed.** Any run of such ticks was at first a gap, so stray lines between a good shipper's batches held a page for ever. A tester of the fixes showed that with `stray_bad_lines_hold_a_page_for_ever`.

@@ -24,36 +24,9 @@ pub struct Rejections {
     counted: Counts,
     /// The records that were accepted and rejected in each tick of the last 10 s of input.
     latest: VecDeque<(Tick, u64, u64)>,
-    batches: Batches,
     /// What the earlier process saved as [`Remembered::recent`].
     inherited: Option<(Tick, Counts)>,
     pub remembered: Remembered,
-}
-
-/// Good input that comes in batches which are over 10 s apart, so that between them the last 10 s have none.
-#[derive(Debug, Default)]
-struct Batches {
-    /// The last tick in which records were accepted.
-    last: Option<Tick>,
-    /// When the last batch began, the pause before it, and its records.
-    batch: Option<(Tick, u64, u64)>,
-}
-
-impl Batches {
-    fn note(&mut self, tick: Tick, accepted: u64) {
-        let pause = self.last.replace(tick).map_or(0, |last| tick.since(last));
-        let goes_on = self.batch.filter(|(began, ..)| tick.since(*began) < LATE_SPAN_TICKS);
-        self.batch = match goes_on {
-            Some((began, pause, records)) => Some((began, pause, records + accepted)),
-            None => (LATE_SPAN_TICKS..=RECENT_TICKS).contains(&pause).then_some((tick, pause, accepted)),
-        };
-    }
-
-    /// What the last batch is worth in 10 s. It is spread over twice the pause before it, and is forgotten after that.
-    fn share(&self, tick: Tick) -> u64 {
-        let recent = self.batch.filter(|&(began, pause, _)| began <= tick && tick.since(began) < 2 * pause);
-        recent.map_or(0, |(_, pause, records)| records.saturating_mul(LATE_SPAN_TICKS) / (2 * pause))
-    }
 }
 
 /// What the next process must know, so that a restart does not pass for a recovery.
@@ -116,8 +89,7 @@ impl Rejections {
     /// The gap of a site that is rejecting most of its records. It begins with the first such tick, although it does not grow
     /// yet, since a window would otherwise drain and resolve its page before the site is known to be blind.
     pub fn gap(&self) -> Option<Gap> {
-        let good = |tick| self.batches.share(tick).max(self.latest.iter().map(|it| it.1).sum());
-        let run = self.remembered.run.filter(|run| run.rivals(good(run.through)));
+        let run = self.remembered.run.filter(|run| run.rivals(self.latest.iter().map(|it| it.1).sum()));
         Some(self.remembered.spell.or(run)?.gap(self.is_blind()))
     }
 
@@ -159,11 +131,7 @@ impl Rejections {
         self.latest.retain(|(old, ..)| *old <= tick && tick.since(*old) < LATE_SPAN_TICKS);
         self.latest.push_back((tick, accepted, rejected));
         let (good, bad) = self.latest.iter().fold((0, 0), |(good, bad), it| (good + it.1, bad + it.2));
-        if accepted > 0 {
-            self.batches.note(tick, accepted);
-        }
-        let earlier_good = if spell.is_none() { self.batches.share(tick) } else { 0 };
-        if bad > good.max(earlier_good) && rejected > 0 {
+        if bad > good && rejected > 0 {
             *spell = Some(spell.or(*run).unwrap_or(Spell::at(tick)).and(tick, rejected));
         }
         let ended_run = run.take_if(|_| rejected <= accepted).filter(|run| run.rivals(good));

@@ -72,54 +72,22 @@ fn stray_lines_are_no_gap_later_in_an_outage() {
 
 #[test]
 #[should_panic(expected = "the strays are a gap")]
-fn stray_lines_are_no_gap_after_the_first_batch_of_a_shipper_that_sends_every_15_s() {
-    let mut site = Site::new(MEAN_OF_X);
-    run(&mut site, 1, 2_000, 2);
-    let sealed = run(&mut site, 14, 0, 2);
-    assert!(sealed.gaps.iter().all(|(_, gaps)| gaps.is_empty()), "the strays are a gap");
-}
-
-/// A site that has had two batches, so many seconds apart.
-fn site_with_rare_batches(seconds: u64) -> Site {
-    let mut site = Site::new(MEAN_OF_X);
-    for (seconds, accepted) in [(1, 2_000), (seconds - 1, 0), (1, 2_000)] {
-        run(&mut site, seconds, accepted, 0);
-    }
-    site
-}
-
-#[test]
 fn stray_lines_beside_a_shipper_that_sends_every_15_s_blind_no_site() {
-    for seconds in [15, 60] {
-        let mut site = site_with_rare_batches(seconds);
-        for second in 1..6 * seconds {
-            let sealed = run(&mut site, 1, if second % seconds == 0 { 2_000 } else { 0 }, 2);
-            assert!(sealed.gaps.iter().all(|(_, gaps)| gaps.is_empty()), "a gap at {second} s");
-        }
-    }
-}
-
-#[test]
-fn rare_batches_that_are_rejected_blind_a_site_beside_strays_too() {
-    let mut site = site_with_rare_batches(15);
-    run(&mut site, 14, 0, 2);
-    for second in 0..60 {
-        assert!(is_blind(&run(&mut site, 1, 0, if second % 15 == 0 { 2_000 } else { 2 })), "at {second} s");
-    }
-}
-
-#[test]
-fn a_rare_batch_is_forgotten_once_the_next_is_a_whole_pause_late() {
-    assert!(is_blind(&run(&mut site_with_rare_batches(15), 31, 0, 2)));
-}
-
-#[test]
-fn a_backlog_does_not_hide_that_the_input_after_it_is_rejected() {
     let mut site = Site::new(MEAN_OF_X);
-    for (seconds, accepted) in [(20, 100), (60, 0), (1, 6_000)] {
+    for _ in 0..6 {
+        run(&mut site, 1, 2_000, 2);
+        let sealed = run(&mut site, 14, 0, 2);
+        assert!(sealed.gaps.iter().all(|(_, gaps)| gaps.is_empty()), "the strays are a gap");
+    }
+}
+
+#[test]
+fn a_large_batch_after_a_pause_does_not_hide_that_the_input_after_it_is_rejected() {
+    let mut site = Site::new(MEAN_OF_X);
+    for (seconds, accepted) in [(20, 100), (25, 0), (1, 30_000)] {
         run(&mut site, seconds, accepted, 0);
     }
-    assert!(is_blind(&run(&mut site, 11, 0, 100)));
+    assert!(is_blind(&run(&mut site, 13, 0, 100)));
 }
 
 #[test]
