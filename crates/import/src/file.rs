@@ -7,7 +7,7 @@ use toml::Value;
 
 use crate::Fleet;
 use crate::fields::{Field, LINE, NAME, NO_LABEL, Number, is_one_of};
-use crate::formula::duration;
+use crate::formula::{Formula, duration};
 use crate::promql::Side;
 use crate::threshold::Threshold;
 
@@ -72,14 +72,17 @@ pub fn comment(text: &str) -> String {
 }
 
 impl Rule {
-    /// Tests that keep out the lines of an unrelated log. They lack the labels that select a part of the metric, and would dilute it.
-    fn tests_of_log_lines(&self, log_metric: &str) -> Vec<String> {
-        let totals = self.threshold.value.totals().into_iter().filter(|it| it.metrics.contains(log_metric));
-        let own = totals.flat_map(|total| total.tests.difference(&self.threshold.tests));
-        let mut is_needed = BTreeMap::new();
-        own.for_each(|test| *is_needed.entry(&test.label).or_insert(true) &= test.needs_label);
-        let labels = is_needed.into_iter().filter(|(_, is_needed)| *is_needed);
-        labels.map(|(label, _)| format!("({NAME} != '{NO_LABEL}' or {label} != '{NO_LABEL}')")).collect()
+    /// Tests that keep the lines of an unrelated log out of a plain share, which they would dilute. They lack the labels that
+    /// select its part.
+    fn tests_of_log_lines(&self, log_metric: &str) -> BTreeSet<String> {
+        let Threshold { value, metrics, tests, .. } = &self.threshold;
+        let Formula::Binary(part, '/', whole) = value else { return BTreeSet::new() };
+        let (Formula::Total(part), Formula::Total(whole)) = (&**part, &**whole) else {
+            return BTreeSet::new();
+        };
+        let is_share = metrics.contains(log_metric) && part.is_part_of(whole) && part.window == whole.window;
+        let needed = part.tests.difference(tests).filter(|test| is_share && test.needs_label);
+        needed.map(|test| format!("({NAME} != '{NO_LABEL}' or {} != '{NO_LABEL}')", test.label)).collect()
     }
 
     fn text(&self, fleet: &Fleet, log_metric: &str) -> String {
@@ -90,7 +93,7 @@ impl Rule {
             tests.map(|test| test.text.clone())
         };
         let of_logs =
-            if fleet.log_metric.is_none() { self.tests_of_log_lines(log_metric) } else { Vec::new() };
+            if fleet.log_metric.is_none() { self.tests_of_log_lines(log_metric) } else { BTreeSet::new() };
         let filter = [is_one_of(metrics, log_metric)].into_iter().chain(tests_of(false)).chain(of_logs);
         let filter = Vec::from_iter(filter).join(" and ");
         let sites = Vec::from_iter(tests_of(true)).join(" and ");

@@ -276,3 +276,20 @@ fn the_lines_of_an_unrelated_log_add_to_no_total() {
     let found = failures(&alert("sum(rate(r[1m])) > 100"), &records, json!({ "status": "SAFE" }));
     assert_eq!(found, [""; 0], "its lines count");
 }
+
+#[test]
+fn a_line_of_a_log_counts_for_one_comparison_although_it_lacks_the_label_of_another() {
+    let expr = "sum(rate(m{status=~'5..'}[1m])) > 1000 or sum(rate(m{error='timeout'}[1m])) > 10";
+    expect(expr, &[(json!({ "error": "timeout" }), 50)], json!({ "status": "FIRING" }));
+    let expr = "sum(rate(m[1m])) - sum(rate(m{cache='hit'}[1m])) > 10";
+    expect(expr, &[(json!({}), 50)], json!({ "status": "FIRING" }));
+}
+
+#[test]
+#[should_panic(expected = "the other lines are left out")]
+fn a_share_counts_the_lines_of_its_log_that_lack_its_label() {
+    let alert = alert("sum(rate(m{cache='hit'}[1m])) / sum(rate(m[1m])) < 0.5");
+    let found =
+        failures(&alert, &[(json!({ "cache": "hit" }), 1), (json!({}), 9)], json!({ "status": "FIRING" }));
+    assert_eq!(found, [""; 0], "the other lines are left out");
+}
