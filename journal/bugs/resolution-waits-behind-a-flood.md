@@ -16,7 +16,7 @@ They then all leave in order, although the receiver holds few of them open.
 **What is left.** A customer that is no larger than the flood's keys, and changes in the same cut, still queues with them. Under a rule for silence every key has no records, so none stands out.
 `checks/every_key.py --seed 41 --down` showed it at `408d672c`. A customer fell silent in one cut with 2,700 made-up keys, and was forgotten in one with 2,850.
 The flood made 36,000 pages, and the receiver took about 330 a second. The customer's page came after 21 s, and its resolution had not come 37 s after the incident's end, when the run stopped.
-It takes a real key in those very cuts, so runs of one seed differ.
+ff81bee6 left the same customer's page open in one of two runs of that seed.
 
 No fix was built. No order can favour one of keys that look alike. Sending each end right after its page would close it sooner, but would halve the rate at which a storm's new pages leave.
 `a_silent_customer_resolves_before_the_backlog_of_a_flood_that_is_forgotten_with_it` is expected to fail.
