@@ -864,3 +864,44 @@ fn a_page_ends_whose_site_was_retired_while_its_rule_was_mistyped() {
     stage.run(15_000);
     assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open");
 }
+
+/// See journal/bugs/takeover-just-after-a-restart-pages.md.
+#[test]
+#[should_panic(expected = "the takeover has paged")]
+fn a_takeover_just_after_a_sites_restart_pages_no_low_total() {
+    for (config, offset_ms) in
+        totals("below = 270").iter().flat_map(|it| (0..1_500).step_by(300).map(move |ms| (it, ms)))
+    {
+        for lead_ms in [200, 400, 600] {
+            let mut stage = staged(config, [100; 3]);
+            stage.stop(0);
+            set_totals(&mut stage, [30, 100, 100]);
+            stage.run(10_000 + offset_ms);
+            stage.restart_with(0, true);
+            stage.run(lead_ms);
+            assert_eq!(told(&stage), [""; 0]);
+            stage.restart_coordinator(0);
+            stage.run(900 - lead_ms);
+            set_totals(&mut stage, [100; 3]);
+            stage.run(5_000);
+            assert_eq!(told(&stage), [""; 0], "the takeover has paged: {offset_ms} {lead_ms} {config}");
+        }
+    }
+}
+
+/// See journal/bugs/edit-resolves-an-offset-rules-page.md.
+#[test]
+#[should_panic(expected = "the edit has resolved it")]
+fn an_edit_resolves_no_page_whose_failure_is_in_a_past_that_the_log_lacks() {
+    let config =
+        "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)[10m] offset 5m'\nabove = 0.1";
+    let mut stage = staged(config, [1; 3]);
+    set_totals(&mut stage, [500; 3]);
+    stage.run_to(40.0);
+    assert_eq!(told(&stage), ["firing"]);
+    stage.apply_rules(&format!("{config}\nwhere = 'x >= 0'"));
+    stage.gaps.fill(Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(40.0) - 6_000));
+    set_totals(&mut stage, [1; 3]);
+    stage.run_to(70.0);
+    assert_eq!(told(&stage), ["firing"], "the edit has resolved it");
+}

@@ -156,3 +156,27 @@ fn a_new_disk_pages_no_old_customer_for_a_small_failure_elsewhere() {
     stage.run(3_000);
     assert_eq!(told(&stage), [""; 0], "a healthy customer has paged");
 }
+
+/// See journal/bugs/new-disk-pages-a-surge.md.
+#[test]
+#[should_panic(expected = "a healthy customer has paged")]
+fn a_new_disk_pages_no_customer_for_a_surge_against_its_past() {
+    let mut stage = Stage::keyed(1, "value = 'count() / count() offset 20s'\nwindow = '20s'\nabove = 1.8");
+    let windows = stage.rules().rules()[0].windows.clone();
+    let sums = |now, past| [0, 1].map(|nth| if windows[nth].offset_ticks == 0 { now } else { past });
+    stage.keeps_marks = true;
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    for (site, records) in [3_000, 1_000, 1_000].into_iter().enumerate() {
+        stage.set(site, "acme", sums(records, records));
+    }
+    stage.run_to(60.0);
+    stage.changes.clear();
+    stage.logs[0] = safezone_protocol::LogId(8);
+    stage.set(0, "acme", sums(0, 0));
+    stage.restart(0);
+    for second in 1..=20 {
+        stage.run(1_000);
+        stage.set(0, "acme", sums(150 * second, 0));
+    }
+    assert_eq!(told(&stage), [""; 0], "a healthy customer has paged");
+}

@@ -230,6 +230,35 @@ fn a_second_restart_pages_no_low_total_although_its_site_knows_only_of_the_first
     }
 }
 
+/// See journal/bugs/second-restart-pages-a-low-total.md.
+#[test]
+#[should_panic(expected = "its return has paged")]
+fn a_withheld_page_waits_for_the_shippers_of_a_site_that_has_just_started() {
+    for (config, is_found) in totals("below = 270").iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '60s'"), [200, 50, 50]);
+        stage.stop(0);
+        set_totals(&mut stage, [160, 50, 50]);
+        restart_with_a_gap(&mut stage, 0, 30.0, 42.0);
+        stage.run_to(46.0);
+        stage.stop(0);
+        set_totals(&mut stage, [120, 50, 50]);
+        let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(58.0));
+        let gaps =
+            |is_growing| Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing }]);
+        stage.run_to(58.0);
+        stage.gaps[0] = gaps(true);
+        stage.restart_with(0, true);
+        stage.run(700);
+        stage.gaps[0] = gaps(!is_found);
+        stage.run(3_000);
+        if is_found {
+            assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
+        } else {
+            assert_eq!(told(&stage), ["firing"], "{config}");
+        }
+    }
+}
+
 #[test]
 fn restarts_that_overlap_page_no_low_total() {
     for (config, offset_ms) in
