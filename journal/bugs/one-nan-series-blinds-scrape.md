@@ -1,12 +1,14 @@
-# One series that is NaN makes `scrape` drop the whole page
+# One series that was NaN made `scrape` drop the whole page
 
-**Open.** Found by a tester of the connectors, with the script `one-nan-series-blinds-scrape`.
+**Fixed.** Found by a tester of the connectors, with the script `one-nan-series-blinds-scrape`. ff81bee6 has it too.
 
-**How it shows.** An exporter prints NaN or -1 for one database's counter. Half of another's queries fail, and Prometheus fires. The rule is UNCERTAIN with `source_down`, and pages nobody.
+**How it showed.** An exporter printed NaN or -1 for one database's counter. Half of another's queries failed, and Prometheus fired. The rule was UNCERTAIN with `source_down`, and paged nobody.
 
-**Cause.** A wanted counter that is negative or no number makes its page unreadable.
+**Cause.** A wanted counter that was negative, infinite or no number made its page unreadable.
 
-**What was weighed.** Nothing was built. Leaving out only that series is not enough: once it had a value it would count as new, with all of its past, or with all that it had gained meanwhile.
-It needs a time of last reading for each series, which is now kept for each metric.
+**Fix.** Only that series is left out, a histogram as a whole. The source is still down, so no rule is SAFE, but the others count and can page. When it has a value again, its gain has its true age.
+If it never had one, it counts from there, and the site is told of a gap.
 
-**Test.** `a_series_that_is_no_number_hides_no_other` is expected to fail. `a_page_that_cannot_be_read_is_refused_whole` requires today's refusal.
+**Tests.** `a_series_that_is_no_number_hides_no_other` and `a_histogram_with_a_bucket_that_is_no_number_counts_nothing_twice`. They replace the line of `a_page_that_cannot_be_read_is_refused_whole` that required the refusal.
+
+**Cost.** A share can page while a series of its divisor is unreadable, as it can while a metric is off the page. A series that is always NaN keeps its site's rules UNCERTAIN, as before.

@@ -14,6 +14,7 @@ pub const NAME: &str = "__name__";
 /// One counter, or all the series of one histogram or summary.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Reading {
+    /// NaN if the page gives it, or one of its buckets, a value that no counter can have.
     pub count: f64,
     /// Of what it has observed.
     pub sum: Option<f64>,
@@ -70,6 +71,11 @@ pub fn lacking<'a>(page: &Page, metrics: &'a [String]) -> Vec<&'a str> {
     metrics.iter().map(String::as_str).filter(|metric| !page.metrics.contains_key(family(metric))).collect()
 }
 
+/// The first of a page's series that cannot be read.
+pub fn unreadable(page: &Page) -> Option<&Labels> {
+    page.metrics.values().flatten().filter(|(_, it)| it.count.is_nan()).map(|(labels, _)| labels).min()
+}
+
 /// Reads a page. Of a series that it repeats the first line counts, as in Prometheus.
 pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
     let mut page = BTreeMap::<&str, HashMap<Labels, Parts>>::new();
@@ -117,8 +123,7 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
         {
             continue;
         }
-        ensure!(part == "_sum" || value >= 0.0, "line {number} has a counter that is negative, or no number");
-        ensure!(part == "_sum" || value.is_finite(), "line {number} has a counter that is infinite");
+        let value = if part == "_sum" || (0.0..f64::INFINITY).contains(&value) { value } else { f64::NAN };
         let bound = (part == "_bucket").then(|| labels.remove("le")).flatten();
         labels.insert(NAME.into(), name.into());
         let parts = page.entry(metric).or_default().entry(labels).or_default();
@@ -161,7 +166,10 @@ impl Parts {
         }
         let counter = |count| Reading { count, ..Reading::default() };
         let observed = match (buckets.last(), count, sum) {
-            (Some(&(_, count)), ..) => Some(("_bucket", Reading { count, sum, buckets })),
+            (Some(&(_, count)), ..) => {
+                let count = if buckets.iter().any(|(_, count)| count.is_nan()) { f64::NAN } else { count };
+                Some(("_bucket", Reading { count, sum, buckets }))
+            }
             (None, Some(count), _) => Some(("_count", Reading { count, sum, buckets })),
             (None, None, sum) => sum.filter(|sum| sum.is_finite()).map(|sum| ("_sum", counter(sum))),
         };

@@ -67,6 +67,11 @@ struct Series {
 pub struct Counters(HashMap<Labels, Series>);
 
 impl Counters {
+    /// When a series last had a value.
+    pub fn last_seen(&self, labels: &Labels) -> Option<Instant> {
+        self.0.get(labels).map(|series| series.seen)
+    }
+
     /// Whether any series has started again.
     pub fn has_reset(&self, readings: &Readings) -> bool {
         readings.iter().any(|(labels, reading)| self.0.get(labels).is_some_and(|it| !reading.follows(it)))

@@ -1,9 +1,9 @@
 //! Which of the wanted metrics can be seen, and since when each has been counting unseen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use super::exposition::{Page, Readings};
+use super::exposition::{Labels, Page, Readings};
 use super::increases::{Counters, Record};
 
 /// A metric that appears with over this many times what the others have just gained was hidden, and is not new.
@@ -75,6 +75,8 @@ pub struct Metrics {
     /// After how long a series that stands still is named again, if it is to be named at all.
     pub naming_interval: Option<Duration>,
     named: Option<Instant>,
+    /// The series that could not be read on the last page, and when each last had a value.
+    unreadable: HashMap<Labels, Option<Instant>>,
 }
 
 impl Metrics {
@@ -86,6 +88,14 @@ impl Metrics {
         mut send: impl FnMut(Option<Instant>, Record),
     ) -> bool {
         let (Page { metrics: mut page, failures, is_down }, last_read) = (page, self.last_read());
+        let were_unreadable = self.take_unreadable(&mut page);
+        let mut is_unsure = false;
+        // What such a series has gained has its own age. With no earlier value, it may be all of its past.
+        let mut send = |since: Option<Instant>, record: Record| match were_unreadable.get(record.labels) {
+            None => send(since, record),
+            Some(None) => is_unsure = true,
+            Some(&seen) => send(seen, record),
+        };
         self.ignore_bare_declarations(&mut page, failures, is_down);
         self.has_been_up |= !is_down || page.values().any(|it| !it.is_empty());
         let names_all =
@@ -118,7 +128,7 @@ impl Metrics {
         }
         let earlier_failures = self.failures.replace(failures);
         let was_hidden = earlier_failures.is_none_or(|earlier| failures < earlier);
-        let mut is_unsure = false;
+        let mut has_left_out_a_metric = false;
         for (name, readings) in page {
             let (count, is_blank) = (count_of(&readings), readings.is_empty());
             let is_new = !was_hidden && count <= LONG_PAST * gained.max(1) as f64;
@@ -128,7 +138,7 @@ impl Metrics {
                     count,
                     "a metric has appeared with what seems its past, and counts from here"
                 );
-                is_unsure = true;
+                has_left_out_a_metric = true;
             }
             let mut counters = Counters::default();
             counters.update(now, readings, !is_new, names_all, |record| send(last_read, record));
@@ -145,7 +155,19 @@ impl Metrics {
             };
             self.known.insert(name, metric);
         }
-        is_unsure
+        is_unsure || has_left_out_a_metric
+    }
+
+    /// Takes the series that cannot be read off a page, and gives those of the page before.
+    fn take_unreadable(&mut self, page: &mut BTreeMap<String, Readings>) -> HashMap<Labels, Option<Instant>> {
+        let earlier = std::mem::take(&mut self.unreadable);
+        for (name, readings) in page {
+            for (labels, _) in readings.extract_if(|_, reading| reading.count.is_nan()) {
+                let seen = self.known.get(name).and_then(|metric| metric.counters.last_seen(&labels));
+                self.unreadable.insert(labels, seen);
+            }
+        }
+        earlier
     }
 
     /// An exporter that has failed may still declare what it cannot read. A collector's failure hides a metric that loses its
@@ -173,8 +195,11 @@ impl Metrics {
         self.known.values().map(|metric| metric.read).max()
     }
 
-    /// Whether the page that was read at `now` has every metric that can have counted.
+    /// Whether the page that was read at `now` has every metric that can have counted, and a value for each series.
     pub fn are_all_seen(&self, now: Instant) -> bool {
-        self.has_been_up && !self.known.is_empty() && self.known.values().all(|metric| metric.read == now)
+        self.has_been_up
+            && self.unreadable.is_empty()
+            && !self.known.is_empty()
+            && self.known.values().all(|metric| metric.read == now)
     }
 }

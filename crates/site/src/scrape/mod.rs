@@ -181,7 +181,10 @@ impl<'a> Scraper<'a> {
         let now = Instant::now();
         self.every_ms = self.interval_ms.max(u32::try_from((now - began).min(SCRAPE_TIMEOUT).as_millis())?);
         let lacking = exposition::lacking(&page, &self.args.metrics);
-        self.complain((!lacking.is_empty()).then(|| format!("the page has no {}", lacking.join(" or "))));
+        let lacking = (!lacking.is_empty()).then(|| format!("the page has no {}", lacking.join(" or ")));
+        let unreadable = exposition::unreadable(&page)
+            .map(|series| format!("the series {series:?} is negative, infinite or no number"));
+        self.complain(unreadable.or(lacking));
         let with_target =
             |(labels, reading)| (target::label(labels, &self.target_labels, self.args.honor_labels), reading);
         page.metrics.values_mut().for_each(|it| *it = it.drain().map(with_target).collect());

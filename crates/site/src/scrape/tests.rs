@@ -113,14 +113,39 @@ fn a_summary_gives_its_count_and_mean() {
 fn a_page_that_cannot_be_read_is_refused_whole() {
     let error = |page| read(page, &["r".into()]).unwrap_err().to_string();
     assert_eq!(error("other 1\nr{a=\"x} 1"), "line 2 is not in Prometheus's text format");
-    assert_eq!(error("r NaN"), "line 1 has a counter that is negative, or no number");
     assert_eq!(error("# TYPE r gauge\nr 1"), "r is a gauge, and only counters have increases");
 }
 
+/// For each page: whether all was seen, and the weight and age of each increase.
+fn seen_and_gains(wanted: &str, pages: &[String]) -> Vec<(bool, Vec<(u64, u64)>)> {
+    let gain = |it: &Value| it["__weight__"].as_u64().filter(|weight| *weight > 0).zip(it["age"].as_u64());
+    let played = play(wanted, &Vec::from_iter(pages.iter().map(String::as_str)));
+    played.iter().map(|(is_seen, records)| (*is_seen, records.iter().filter_map(gain).collect())).collect()
+}
+
 #[test]
-#[should_panic(expected = "the whole page is dropped")]
 fn a_series_that_is_no_number_hides_no_other() {
-    assert!(read("r{db=\"a\"} NaN\nr{db=\"b\"} 1", &["r".into()]).is_ok(), "the whole page is dropped");
+    for odd in ["NaN", "-1", "+Inf"] {
+        let values = [(odd, 0), (odd, 1), ("900", 1), ("902", 1), (odd, 4), (odd, 4), ("907", 4)];
+        let pages = values.map(|(a, b)| format!("r{{db=\"a\"}} {a}\nr{{db=\"b\"}} {b}"));
+        let expected = [
+            (false, vec![]),
+            (false, vec![(1, 1)]),
+            (true, vec![]),
+            (true, vec![(2, 1)]),
+            (false, vec![(3, 1)]),
+            (false, vec![]),
+            (true, vec![(5, 3)]),
+        ];
+        assert_eq!(seen_and_gains("r", &pages), expected, "{odd}");
+    }
+}
+
+#[test]
+fn a_histogram_with_a_bucket_that_is_no_number_counts_nothing_twice() {
+    let pages = [("5", 9), ("NaN", 10), ("5", 11)]
+        .map(|(fast, all)| format!("h_bucket{{le=\"1\"}} {fast}\nh_bucket{{le=\"+Inf\"}} {all}"));
+    assert_eq!(seen_and_gains("h", &pages), [(true, vec![]), (false, vec![]), (true, vec![(2, 2)])]);
 }
 
 #[test]
