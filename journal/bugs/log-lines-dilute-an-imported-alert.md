@@ -6,16 +6,17 @@
 
 **Cause.** A record with no `__name__` counts as the commonest metric. At ff81bee6 it also had to have the labels that the alert tests, until [those got a default](imported-ratio-leaves-out-series-without-the-label.md).
 
-**Fix.** Without `--log-metric`, an alert that is a plain share again counts such a record only if it has the labels by which `=` or `=~` select the part. With the flag every one counts, since the operator has said what the log is.
+**Fix.** Without `--log-metric`, an alert with a share again counts such a record only if it has the labels by which `=` or `=~` select the part. Under `or`, only the labels of both sides are needed. With the flag every one counts, since the operator has said what the log is.
 
 **What failed.** At first every alert needed all of its labels. A tester of the fixes showed with `import-drops-a-logs-lines` that an `or` over two labels then dropped the lines that had only one, and was SAFE, which ff81bee6 was not.
 `a_line_of_a_log_counts_for_one_comparison_although_it_lacks_the_label_of_another` guards against that.
+Then only a lone share needed them, which left one beside a least count diluted (`log-dilutes-a-percentage guard`).
 
 **What was weighed.** Counting a log only under the flag would end the bug, but ff81bee6's guide promises the default, and rules that are fed from logs would go blind.
 
-**Test.** `the_lines_of_an_unrelated_log_dilute_no_ratio`.
+**Tests.** `the_lines_of_an_unrelated_log_dilute_no_ratio` and `the_lines_of_an_unrelated_log_dilute_no_share_beside_other_comparisons`.
 
 **Cost.** A log that has the share's label only on the lines of its part needs `--log-metric`, or the share is 1, as it was at ff81bee6. That pages an `above` alert, and leaves a `below` one SAFE.
-`a_share_counts_the_lines_of_its_log_that_lack_its_label` is expected to fail. It has the same input as the test above, so no default is right for both.
+`a_share_counts_the_lines_of_its_log_that_lack_its_label` is expected to fail. It has the same kind of input as the tests above, so no default is right for both.
 
-**What is left.** Under any other value, as a share with a least count and no `by` or a burn rate, or if the log has the same labels, an unrelated log still counts. `the_lines_of_an_unrelated_log_add_to_no_total` is expected to fail.
+**What is left.** Under any other value, as `100 * errors / all` or a share in only one side of an `or`, or if the log has the same labels, an unrelated log still counts. `the_lines_of_an_unrelated_log_add_to_no_total` is expected to fail.

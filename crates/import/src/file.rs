@@ -7,7 +7,7 @@ use toml::Value;
 
 use crate::Fleet;
 use crate::fields::{Field, LINE, NAME, NO_LABEL, Number, is_one_of};
-use crate::formula::{Formula, duration};
+use crate::formula::duration;
 use crate::promql::Side;
 use crate::threshold::Threshold;
 
@@ -72,19 +72,6 @@ pub fn comment(text: &str) -> String {
 }
 
 impl Rule {
-    /// Tests that keep the lines of an unrelated log out of a plain share, which they would dilute. They lack the labels that
-    /// select its part.
-    fn tests_of_log_lines(&self, log_metric: &str) -> BTreeSet<String> {
-        let Threshold { value, metrics, tests, .. } = &self.threshold;
-        let Formula::Binary(part, '/', whole) = value else { return BTreeSet::new() };
-        let (Formula::Total(part), Formula::Total(whole)) = (&**part, &**whole) else {
-            return BTreeSet::new();
-        };
-        let is_share = metrics.contains(log_metric) && part.is_part_of(whole) && part.window == whole.window;
-        let needed = part.tests.difference(tests).filter(|test| is_share && test.needs_label);
-        needed.map(|test| format!("({NAME} != '{NO_LABEL}' or {} != '{NO_LABEL}')", test.label)).collect()
-    }
-
     fn text(&self, fleet: &Fleet, log_metric: &str) -> String {
         let site_labels = &fleet.site_labels;
         let Threshold { side, limit, min_records, metrics, tests, window, .. } = &self.threshold;
@@ -92,8 +79,10 @@ impl Rule {
             let tests = tests.iter().filter(move |test| site_labels.contains(&test.label) == are_of_sites);
             tests.map(|test| test.text.clone())
         };
-        let of_logs =
-            if fleet.log_metric.is_none() { self.tests_of_log_lines(log_metric) } else { BTreeSet::new() };
+        // The lines of an unrelated log would dilute a share. They lack the labels that select its part.
+        let may_be_unrelated = fleet.log_metric.is_none() && metrics.contains(log_metric);
+        let labels = self.threshold.share_labels.iter().filter(|_| may_be_unrelated);
+        let of_logs = labels.map(|label| format!("({NAME} != '{NO_LABEL}' or {label} != '{NO_LABEL}')"));
         let filter = [is_one_of(metrics, log_metric)].into_iter().chain(tests_of(false)).chain(of_logs);
         let filter = Vec::from_iter(filter).join(" and ");
         let sites = Vec::from_iter(tests_of(true)).join(" and ");

@@ -178,6 +178,19 @@ impl Formula {
         }
     }
 
+    /// The labels that a series needs to be in the part of each mean.
+    pub fn share_labels(&self, shared: &Shared) -> BTreeSet<String> {
+        match self {
+            Self::Binary(part, ..) if self.as_mean(shared).is_some() => {
+                let own = part.totals().into_iter().flat_map(|total| total.tests.difference(shared.tests));
+                own.filter(|test| test.needs_label).map(|test| test.label.clone()).collect()
+            }
+            Self::Binary(left, _, right) => &left.share_labels(shared) | &right.share_labels(shared),
+            Self::Call(_, operands) => operands.iter().flat_map(|it| it.share_labels(shared)).collect(),
+            _ => BTreeSet::new(),
+        }
+    }
+
     /// A total that is divided by the count of all records in the same window.
     fn as_mean(&self, shared: &Shared) -> Option<String> {
         let Self::Binary(part, '/', whole) = self else { return None };

@@ -29,6 +29,8 @@ pub struct Threshold {
     pub metrics: BTreeSet<String>,
     /// Those of every total.
     pub tests: BTreeSet<Test>,
+    /// The labels that select the part of a share without which it cannot fire.
+    pub share_labels: BTreeSet<String>,
     /// The longest.
     pub window: Duration,
 }
@@ -100,6 +102,7 @@ impl Threshold {
             is_share: false,
             is_strictly_below,
             min_records,
+            share_labels: share_labels(condition, &shared),
             metrics,
             tests,
             window,
@@ -109,6 +112,14 @@ impl Threshold {
     pub fn spell_value(&self, log_metric: &str) -> String {
         let Self { ref metrics, ref tests, window, limit, is_strictly_below, .. } = *self;
         self.value.spell(&Shared { metrics, tests, window, limit, is_strictly_below, log_metric })
+    }
+}
+
+fn share_labels(condition: &Condition, shared: &Shared) -> BTreeSet<String> {
+    match condition {
+        Condition::Crosses { value, .. } => value.share_labels(shared),
+        Condition::Both(a, b) => &share_labels(a, shared) | &share_labels(b, shared),
+        Condition::Either(a, b) => &share_labels(a, shared) & &share_labels(b, shared),
     }
 }
 

@@ -278,8 +278,26 @@ fn the_lines_of_an_unrelated_log_add_to_no_total() {
 }
 
 #[test]
+fn the_lines_of_an_unrelated_log_dilute_no_share_beside_other_comparisons() {
+    let share = |window| format!("sum(rate(r{{result='error'}}[{window}])) / sum(rate(r[{window}]))");
+    let (long, short) = (share("1m"), share("10s"));
+    let records =
+        [(json!({ "__name__": "r", "result": "error" }), 5), (of("r"), 5), (json!({ "status": 200 }), 490)];
+    for expr in [
+        format!("{long} > 0.05 and sum(rate(r[1m])) > 1"),
+        format!("{long} > 0.05 and {short} > 0.05 or {short} > 0.4"),
+        format!("1 - {long} < 0.95"),
+    ] {
+        expect(&expr, &records, json!({ "status": "FIRING" }));
+    }
+}
+
+#[test]
 fn a_line_of_a_log_counts_for_one_comparison_although_it_lacks_the_label_of_another() {
     let expr = "sum(rate(m{status=~'5..'}[1m])) > 1000 or sum(rate(m{error='timeout'}[1m])) > 10";
+    expect(expr, &[(json!({ "error": "timeout" }), 50)], json!({ "status": "FIRING" }));
+    let expr =
+        "sum(rate(m{status=~'5..'}[1m])) / sum(rate(m[1m])) > 0.5 or sum(rate(m{error='timeout'}[1m])) > 10";
     expect(expr, &[(json!({ "error": "timeout" }), 50)], json!({ "status": "FIRING" }));
     let expr = "sum(rate(m[1m])) - sum(rate(m{cache='hit'}[1m])) > 10";
     expect(expr, &[(json!({}), 50)], json!({ "status": "FIRING" }));
