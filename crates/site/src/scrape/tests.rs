@@ -142,6 +142,14 @@ fn a_series_that_is_no_number_hides_no_other() {
 }
 
 #[test]
+#[should_panic(expected = "its share of errors is 1")]
+fn the_errors_of_a_key_do_not_count_while_its_successes_are_no_number() {
+    let pages =
+        [("0", 0), ("NaN", 1)].map(|(good, bad)| format!("r{{ok=\"yes\"}} {good}\nr{{ok=\"no\"}} {bad}"));
+    assert_eq!(seen_and_gains("r", &pages)[1], (false, vec![]), "its share of errors is 1");
+}
+
+#[test]
 fn a_histogram_with_a_bucket_that_is_no_number_counts_nothing_twice() {
     let pages = [("5", 9), ("NaN", 10), ("5", 11)]
         .map(|(fast, all)| format!("h_bucket{{le=\"1\"}} {fast}\nh_bucket{{le=\"+Inf\"}} {all}"));
