@@ -16,6 +16,9 @@ Also, once a restore was proved, any held page could be adopted, even one that t
 `an_incident_keeps_its_page_although_its_site_returns_long_after_a_loss_of_the_store` has the opposite case.
 
 **Cost.** Beside a missing site, an incident that went on through a restore notifies again if it is slow to show, as in a storm whose last keys are found seconds after the first.
+A tester of the fix showed the same for an incident that only `recover_at` or `keep_firing_for` holds at the restore, and that crosses again later, with `restore-pages-a-wavering-incident-again`. ff81bee6 notified once there.
+That looks just like a failure elsewhere while the site at fault is missing. Exempting such rules would lose their page in that case, which is worse, so the repeat stays.
+`an_incident_that_keeps_firing_through_a_restore_beside_a_missing_site_is_one_page` is expected to fail.
 
 **What is left.** Nobody knows which site was at fault for a page that the store has forgotten. So a failure elsewhere still joins it in the first seconds, or just after an edit or a site's return.
 Only the rule's own status dates its findings, so a region's incident joins it at any time while other regions lack sites too.

@@ -241,3 +241,15 @@ fn an_adopted_page_resolves_as_soon_as_its_incident_ends() {
     world.publish_as(id, "safe");
     assert_eq!(alertmanager.run(&mut world, 1), ["firing", "resolved"], "its resolution waits");
 }
+
+/// See journal/bugs/restore-swallows-a-failure-elsewhere.md.
+#[test]
+#[should_panic(expected = "it has paged again")]
+fn an_incident_that_keeps_firing_through_a_restore_beside_a_missing_site_is_one_page() {
+    let (mut alertmanager, mut world, id) = after_each_loss().find(|(.., id)| id.rule == "keyed").unwrap();
+    world.give_keyed("keep_firing_for = '5m'");
+    world.publish_as(AlertId::of_rule(&id.rule), "partly-safe");
+    assert_eq!(alertmanager.run(&mut world, 15), ["firing"]);
+    world.publish_as(id, "replaced");
+    assert_eq!(alertmanager.run(&mut world, 5), ["firing"], "it has paged again");
+}

@@ -162,7 +162,12 @@ impl World {
 
     /// Edits the rules so that the keyed one has an annotation.
     pub fn annotate(&mut self) {
-        let edited = CONFIG.replace("name = 'keyed'", "name = 'keyed', annotations = { note = 'new' }");
+        self.give_keyed("annotations = { note = 'new' }");
+    }
+
+    /// Edits the rules so that the keyed one has this option.
+    pub fn give_keyed(&mut self, option: &str) {
+        let edited = CONFIG.replace("name = 'keyed'", &format!("name = 'keyed', {option}"));
         assert_ne!(edited, CONFIG);
         self.stored.rules.set = Arc::new(RuleSet::parse(&edited).unwrap());
         self.catch_up();
