@@ -9,8 +9,12 @@ from owed import History
 
 
 def pages_of(record, rule, customer, state):
-    labels = {"rule": rule, "customer": customer}
-    return [it for it in record["page"] if labels.items() <= it["page"]["alert"]["labels"].items() and it["page"]["state"] == state]
+    """The first delivery of each. One that comes again under the same id is no further page, so it uses up no repeat that is allowed."""
+    labels, by_id = {"rule": rule, "customer": customer}, {}
+    for it in record["page"]:
+        if labels.items() <= it["page"]["alert"]["labels"].items() and it["page"]["state"] == state:
+            by_id.setdefault(it["page"]["id"], it)
+    return list(by_id.values())
 
 
 def forge_a_page(record, original, **changes):

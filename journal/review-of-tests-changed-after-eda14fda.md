@@ -51,3 +51,46 @@ Three of its excuses are within the promises: an absent site's last sums for two
 - Any site's lost disk or refusal excuses every rule's late resolution for a window, whether or not it could hide the failure. Otherwise a resolution may take 23 s, where the promises give 13 s.
 - Partial lookups near a lost disk are not judged, which is half of that run's.
 - A page of a count is not judged within 4% of its limit, and values need agree only to 1e-8.
+
+## The changes after 6e9a83e0
+
+Another model, which wrote none of them, read the changes from there through d94fb880, and ran the tests that it mended.
+
+| What changed | Verdict |
+|---|---|
+| The test of a label that takes a last site got a lease of a minute in place of 4 s (b32a6a92) | **Weaker.** It hid that a confirmation ran out after a lease. That is fixed, so the 4 s are back |
+| Undoing the fill of a short window over a long one dropped both tests of a true surge (5faa0bce) | **Weaker.** Nothing kept that fix from coming back. `a_surge_that_a_gap_could_explain_pages_by_its_deadline` is back, and fails with it |
+| Undoing the restart of a wait beside a drained site had no test (b32a6a92) | Added: `a_wait_goes_on_when_its_failure_moves_off_a_site_that_is_drained` |
+| `7300047-tables` got another seed, under which it is late (c3b2aa3f) | It passes under the old seed's 12 timings, so it showed nothing. But the timing under which it is **wrong** had no expected failure. That is now `7300196-tables` |
+| `lone-coordinator-restarts-on-a-narrow-line` lost its mark | Stricter |
+| The guarantees: under a comparison with the past, any source that is down counts as an outage (408d672c) | It stays. The promises have a blind rule fire on what its site has, and hold back a page only for a source that was stopped in good order. The sentence narrows an exception, and adds none |
+| The guarantees no longer ask that an excused site return for its wait to go on (b32a6a92) | Within the promises. It speaks of records that are truly in the window, so it does not excuse the joining of two short failures |
+| `drawn.rs` checks both forms of an alert, and the simulator's old disk loses its limits | Stricter, as asked above |
+| The tests of fixes that were undone are expected failures, or went with the code that they tested | Each open bug keeps one that demands the right answer |
+| The test of empty records now names every field in its body (244daa76) | As strict. A field that no record has takes no memory, which a new test asserts |
+| The test of namesakes gives each `tail` its own log (9e5b732c) | As strict for clones. Two `tail`s of one log are now one source, and their expected failure became a test of real processes |
+| The test of a backlog's gap has a window of two minutes in place of one, and restarts (cdaeb69f) | Stricter. It demands the same 35 s, and takes in the expected failure |
+| `explain` is tested with a clock that is 390 ms ahead, in place of 50 and 140 | Stricter |
+| A series that is no number no longer fails its whole page (d94fb880) | As strict. New tests demand that the source is still down |
+| The pager's tests give it cuts without inputs, and several stories lost their marks | Stricter |
+| Two falsehoods of `checks/operations.py` were missed after a restore under a leader | They were no falsehoods there. They took a page that was sent again under its id for the one repeat that is allowed, so they forged only that repeat. They now pass over such a page. No judge changed |
+
+Each row of the known issues names only expected failures that exist, and each of those has a row.
+
+## Taking the fixes out
+
+Few of the fixes in eda14fda..408d672c had been seen to fail their tests. So 66 of their conditions were each put back behind a switch, in one build, and the new tests were run with each switch on.
+54 failed a test, and two more failed a saved plan. Every commit that was tried failed at least one. These ten parts failed none:
+
+| Commit | What was taken out | Since |
+|---|---|---|
+| cc5fae40 | A metric is blank by its last reading | Its test had become empty in d863b29e, whose page told of no failure. Mended |
+| 5cb28ad3 | A `tail` retires its own entry | The test counted states, and the wrong entry soon has the same. Added `a_tail_retires_its_own_entry_and_not_that_of_a_dead_namesake` |
+| 5cb28ad3 | `scrape` says which shipper it is, and gives `reads` only until a batch is taken (two parts) | Added `a_scraper_says_what_it_reads_at_first_and_which_shipper_it_is_unless_it_is_named` |
+| 5cb28ad3, d863b29e | After a restart a shipper takes an entry that nobody holds, and is saved with it (two parts) | Added `a_namesake_whose_reboot_its_site_had_not_saved_keeps_the_entry_that_is_left` |
+| d863b29e | A namesake that starts prefers a stopped entry to a dead one | Added `a_namesake_that_was_stopped_and_has_rebooted_does_not_stand_for_a_dead_one` |
+| c366df5d | A backlog's gap is saved | cdaeb69f rewrote that, and its test restarts the site |
+| c366df5d | That gap moves with a guess of the time | **No test** |
+| 8fd7bcd3 | A log that replaces its own archive is no copy | **No test** |
+
+Each mended or added test was seen to fail with its switch on. The fixes after 408d672c were not tried in this way.

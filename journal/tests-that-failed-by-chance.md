@@ -61,3 +61,14 @@ At `743f46d5`, the four properties of incidents passed 15, 63, 67 and 67 times. 
 
 **The real-process test of one paused site of 800 stays ignored.** It holds 800 processes of a debug build to 3 s, and tests of four sites already miss that when they are starved. No idle machine was free to show that it cannot fail by chance.
 Its twin with eight sites, and the simulated one with 800, run in CI.
+
+## `charts_and_edits_survive…`, traced
+
+It passed 20 times of 20 with ten copies on four shared cores, and failed 19 times of 20 with twenty copies on two. CI gives one copy four cores. The test is unchanged.
+
+| Failures | Cause |
+|--:|---|
+| 11 | A new coordinator [reads 85 notes in turn](bugs/chart-lacks-its-past-after-a-start.md), and the test's call waits 1 s |
+| 8 | A starved coordinator answered an edit with 503, or not at all |
+
+Reading four notes at a time did not make it pass when starved: with fourteen copies on two cores it failed 6 times, twice for the first cause.

@@ -14,7 +14,7 @@ Any change to the messages picks other timings, so CI seldom shows either. `lead
 Each failed under all of 24 timings, and is expected to.
 
 At `59d67a28`, `lone-coordinator-restarts-on-a-narrow-line` passed under 300 timings, and lost its mark. `7300047-tables` failed under 2 of 175, and one of those is now among its own, until the messages change again.
-Under the other, with `seed = 7300196`, it does worse than its mark allows: a key is UNCERTAIN for missing sites while FIRING is owed, which the checker calls wrong for 467 ms. That one is not traced.
+Under the other, with `seed = 7300196`, it does worse than its mark allows: a key is UNCERTAIN for missing sites while FIRING is owed, which the checker calls wrong for 467 ms. That one is not traced. Shrunk, it is the known failure `7300196-tables`.
 
 [The ledger](../ledger.md) sent 7 bytes for a key whatever its name. Regular names had compressed better than that, so four plans failed from then until the mirror:
 

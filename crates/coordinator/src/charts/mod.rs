@@ -188,3 +188,16 @@ impl Charts {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See journal/bugs/chart-lacks-its-past-after-a-start.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the call goes on without the saved points")]
+    async fn there_is_no_chart_until_the_saved_one_has_been_read() {
+        let waited = timeout(2 * LOAD_PATIENCE, Charts::default().loaded()).await;
+        assert!(waited.is_err(), "the call goes on without the saved points");
+    }
+}

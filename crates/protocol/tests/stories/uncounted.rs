@@ -365,6 +365,21 @@ fn a_wait_goes_on_while_its_failing_site_restarts_on_maintenance() {
 }
 
 #[test]
+fn a_wait_goes_on_when_its_failure_moves_off_a_site_that_is_drained() {
+    for config in totals("above = 270\nfor = '45s'") {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '2m'"), [1; 3]);
+        excuse(&mut stage);
+        set_totals(&mut stage, [900, 1, 1]);
+        stage.run_to(52.0);
+        stage.stop(0);
+        stage.run_to(70.0);
+        set_totals(&mut stage, [0, 900, 1]);
+        stage.run_to(96.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
 fn a_wait_ends_once_an_excused_sites_records_have_left_the_window() {
     for config in totals("above = 270\nfor = '45s'") {
         let mut stage = staged(&config, [1; 3]);
@@ -669,10 +684,30 @@ fn assert_no_share_pages_at_a_return(empty_ms: u64) {
 #[test]
 #[should_panic(expected = "the gap has paged")]
 fn a_gap_takes_no_short_window_above_a_long_one() {
+    let (mut stage, set) = with_a_gap_in_the_long_window();
+    set(&mut stage, 100, 250);
+    stage.run_to(85.0);
+    assert!(matches!(status(&stage), Status::Firing(_)));
+    assert_eq!(told(&stage), [""; 0], "the gap has paged");
+}
+
+#[test]
+fn a_surge_that_a_gap_could_explain_pages_by_its_deadline() {
+    let (mut stage, set) = with_a_gap_in_the_long_window();
+    set(&mut stage, 100, 350);
+    stage.run_to(85.0);
+    assert_eq!(told(&stage), [""; 0]);
+    set(&mut stage, 170, 420);
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+/// A stage of a rule that compares 10 s with a minute, and the way to set each site's counts of those.
+fn with_a_gap_in_the_long_window() -> (Stage, impl Fn(&mut Stage, i128, i128)) {
     let config = "[[rule]]\nname = 'r'\nvalue = 'rate()[10s] / rate()'\nwindow = '1m'\nabove = 1.8";
     let mut stage = Stage::with_config(1, config);
     let windows = stage.rules().rules()[0].windows.clone();
-    let set = |stage: &mut Stage, short, long| {
+    let set = move |stage: &mut Stage, short, long| {
         stage.windows = [[0, 1].map(|nth| if windows[nth].ticks == 100 { short } else { long }); 3];
     };
     set(&mut stage, 100, 600);
@@ -681,10 +716,7 @@ fn a_gap_takes_no_short_window_above_a_long_one() {
     let (from, through) = (Stage::tick_ending(35.0), Stage::tick_ending(70.0));
     stage.gaps.fill(Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]));
     stage.run(2_000);
-    set(&mut stage, 100, 250);
-    stage.run_to(85.0);
-    assert!(matches!(status(&stage), Status::Firing(_)));
-    assert_eq!(told(&stage), [""; 0], "the gap has paged");
+    (stage, set)
 }
 
 #[test]

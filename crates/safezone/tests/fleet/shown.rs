@@ -183,8 +183,7 @@ async fn an_event_ends_the_incident_of_a_rule_that_is_removed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_label_takes_the_last_site_of_an_incident_only_if_that_is_meant_and_then_ends_it() -> Result<()> {
-    let rules =
-        config(0, "").replace("'4s'", "'1m'").replace("above = 10", "above = 10, sites = \"region == 'eu'\"");
+    let rules = config(0, "").replace("above = 10", "above = 10, sites = \"region == 'eu'\"");
     let cluster = Cluster::start(Spec::new(BINARY, rules, 1)).await?;
     let label = async |region: &str, end_incidents: bool| {
         let change = json!({"label": {"site-0": {"region": region}}, "end_incidents": end_incidents});

@@ -167,6 +167,28 @@ async fn a_dead_tail_is_missed_beside_another_of_its_name() -> Result<()> {
     until_states(&cluster, &["up"]).await
 }
 
+/// The one that starts last takes the entry with the plain name.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tail_retires_its_own_entry_and_not_that_of_a_dead_namesake() -> Result<()> {
+    let cluster = start("above = 1e6").await?;
+    let tail = |server| tail(&cluster, server, &["--state", "state", "--retire-on-stop"]);
+    let mut leaving = tail("one")?;
+    until_states(&cluster, &["up"]).await?;
+    let mut dying = tail("other")?;
+    until_states(&cluster, &["up", "up"]).await?;
+    dying.kill()?;
+    dying.wait()?;
+    let one_is_down = async || {
+        let mut listed = cluster.get(SITE, "/v1/sources").await?;
+        listed.as_object_mut()?.retain(|_, state| state == "down");
+        (listed.as_object()?.len() == 1).then_some(listed)
+    };
+    let dead = wait_until("one is down", Duration::from_secs(60), one_is_down).await?;
+    kill_process(Pid::from_child(&leaving), Signal::TERM)?;
+    leaving.wait()?;
+    until_listed(&cluster, dead).await.map(drop)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_second_tail_that_is_run_for_a_moment_leaves_no_entry_behind() -> Result<()> {
     let cluster = start("above = 1e6").await?;

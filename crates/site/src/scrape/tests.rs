@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use super::exposition::{Labels, lacking, read};
 use super::metrics::Metrics;
 use super::target;
+use crate::sources::{Notice, State};
 
 /// Reads a page a second. Gives whether all was seen of each, and its records, which have their `age` in seconds.
 fn play(wanted: &str, pages: &[&str]) -> Vec<(bool, Vec<Value>)> {
@@ -322,6 +323,23 @@ async fn a_token_that_is_rotated_in_its_file_is_used_for_the_next_page() {
 }
 
 #[tokio::test]
+async fn a_scraper_says_what_it_reads_at_first_and_which_shipper_it_is_unless_it_is_named() {
+    for (flags, shipper) in [(&[][..], target::network()), (&["--name", "a"], None)] {
+        let (sender, heard) = std::sync::mpsc::channel();
+        let site = async move |axum::extract::Query(notice): axum::extract::Query<Notice>| {
+            sender.send((notice.reads.is_some(), notice.shipper)).unwrap();
+            axum::Json(json!({"accepted": 0, "rejected": 0, "tick": 1, "log": "a", "position": 1}))
+        };
+        let args = serve(axum::Router::new().fallback(site), flags).await;
+        let mut scraper = super::Scraper::new(&args).unwrap();
+        for is_first in [true, false] {
+            scraper.send(State::Up, None, Vec::new()).await.unwrap();
+            assert_eq!(heard.try_iter().last(), Some((is_first, shipper.clone())));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_page_that_is_cut_short_counts_for_nothing() {
     let pages = std::sync::Arc::new(std::sync::Mutex::new(vec!["r 12", "r 1234510\n"]));
     let exporter = axum::Router::new().fallback(async move || pages.lock().unwrap().pop().unwrap());
@@ -377,7 +395,8 @@ fn another_collectors_failure_hides_no_metric_that_has_yet_to_count() {
 
 #[test]
 fn another_collectors_failure_hides_no_metric_that_had_lost_its_series_before() {
-    let pages = ["e 1\nr 9", "# TYPE e counter\nr 1", "zfs_collector_success 0\n# TYPE e counter\nr 2"];
+    let failed = "node_scrape_collector_success{collector=\"zfs\"} 0\n# TYPE e counter\nr 2";
+    let pages = ["e 1\nr 9", "# TYPE e counter\nr 1", failed];
     assert!(play("e r", &pages).iter().all(|(is_seen, _)| *is_seen));
 }
 

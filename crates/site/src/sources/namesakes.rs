@@ -168,6 +168,26 @@ mod tests {
     }
 
     #[test]
+    fn a_namesake_whose_reboot_its_site_had_not_saved_keeps_the_entry_that_is_left() {
+        let (mut sources, data) = (three_clones(), tempfile::tempdir().unwrap());
+        for tick in [210, 410] {
+            std::fs::write(data.path().join(FILE), sources.take_news().unwrap()).unwrap();
+            sources = Sources::load(data.path(), Tick(tick));
+            assert_eq!(sources.held("a", xxh3_64(b"x has rebooted")).is_some(), tick == 410);
+            assert_eq!(run(&mut sources, tick, &["y", "z", "x has rebooted"]), (3, 0));
+        }
+    }
+
+    #[test]
+    fn a_namesake_that_was_stopped_and_has_rebooted_does_not_stand_for_a_dead_one() {
+        let mut sources = three_clones();
+        run(&mut sources, 210, &["y", "z"]);
+        sources.hear(Tick(310), Notice { state: State::Stopping, ..notice("y", false) }, None, false);
+        say(&mut sources, 315, "y has rebooted", true);
+        assert!(sources.gaps(Tick(316)).is_growing());
+    }
+
+    #[test]
     fn namesakes_that_are_renamed_leave_no_entry_behind() {
         let mut sources = three_clones();
         for shipper in ["y", "x", "z"] {
