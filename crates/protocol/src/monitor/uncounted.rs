@@ -25,7 +25,7 @@ impl Reading<'_> {
         let is_back_and_failing =
             |site: &SiteId| self.absences.is_at_hand(*site) && self.is_seen_failing(*site);
         Uncounted {
-            explains,
+            explains: explains || (may_page && self.awaits_shippers()),
             stops_wait: explains && (filled.is_none() || all.is_explained(None, with_excused.is_some())),
             may_fail_elsewhere: !self.absences.fires_on_silence,
             resumes: may_page && paged.is_some_and(|kept| kept.holders.iter().any(is_back_and_failing)),
@@ -75,6 +75,13 @@ impl Reading<'_> {
         may_lack_a_share
             || self.level(&sums) != Some(Level::Across)
             || absences.do_floors_cover(self.key, &sums, &[])
+    }
+
+    /// Whether an alert that fires with no page would not be across with the sites that have just returned as they were before.
+    /// Those get the same second as they do before a calm alert fires.
+    fn awaits_shippers(&self) -> bool {
+        let before = self.state.incident.and_then(|_| self.absences.before_restarts(self.key, self.sums));
+        before.is_some_and(|sums| self.level(&sums) != Some(Level::Across))
     }
 
     fn uncounted_holders(&self) -> Option<Vec<SiteId>> {

@@ -230,9 +230,7 @@ fn a_second_restart_pages_no_low_total_although_its_site_knows_only_of_the_first
     }
 }
 
-/// See journal/bugs/second-restart-pages-a-low-total.md.
 #[test]
-#[should_panic(expected = "its return has paged")]
 fn a_withheld_page_waits_for_the_shippers_of_a_site_that_has_just_started() {
     for (config, is_found) in totals("below = 270").iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut stage = staged(&config.replace("window = '10s'", "window = '60s'"), [200, 50, 50]);
