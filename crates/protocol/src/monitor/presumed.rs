@@ -129,8 +129,6 @@ pub(super) struct Absences<'a> {
     pub downtimes: Rc<[(SiteId, Gaps, &'a StandIn)]>,
     /// The sites that have [never been heard](super::never_heard), and are not just restarting, in order.
     pub given_up: Rc<[SiteId]>,
-    /// The stand-ins of the sites that have been away on maintenance for longer than a restart takes.
-    pub long_excused: Rc<[&'a StandIn]>,
     /// With what a harmless record adds to its margin.
     zone: OnceCell<Option<(DefaultZone, f64)>>,
     recovery_zone: OnceCell<Option<DefaultZone>>,
@@ -170,7 +168,6 @@ impl<'a> Absences<'a> {
             restarted: Rc::default(),
             downtimes: Rc::default(),
             given_up: Rc::default(),
-            long_excused: Rc::default(),
             recovery_zone: OnceCell::new(),
             sites: sites.into(),
             zone: OnceCell::new(),
@@ -192,7 +189,6 @@ impl<'a> Absences<'a> {
             restarted: self.restarted.clone(),
             downtimes: self.downtimes.clone(),
             given_up: self.given_up.clone(),
-            long_excused: self.long_excused.clone(),
             recovery_zone: OnceCell::new(),
             zone: OnceCell::new(),
             fires_on_silence: fires_on_silence(rule),
@@ -297,21 +293,20 @@ impl<'a> Absences<'a> {
         unknown.filter(is_recent).map(|it| it.site)
     }
 
-    /// Whether a site that is away had records of a key that fires on silence. It is then known, although no site at hand knows it.
+    /// Whether a missing site had records of a key that fires on silence. It is then known, although no site at hand knows it.
     pub fn has_taken_along(&self, key: KeyId) -> bool {
-        let missing = self.sites.iter().filter(|it| it.is_missing()).filter_map(|it| it.stand_in);
-        let away = missing.chain(self.long_excused.iter().copied());
-        let mut rows = away.filter(|it| self.remembers(it)).filter_map(|it| it.word.sums.get(key));
+        let mut rows = self
+            .sites
+            .iter()
+            .filter(|it| it.is_missing() && !self.has_forgotten(it))
+            .filter_map(|it| it.stand_in?.word.sums.get(key));
         self.fires_on_silence && !self.parts.is_empty() && rows.any(|sums| sums.iter().any(|sum| *sum != 0))
     }
 
     /// Whether a site has been missing for so long that it would have forgotten every key that it had.
     pub fn has_forgotten(&self, absent: &Absent<'_>) -> bool {
-        absent.is_missing() && absent.stand_in.is_some_and(|it| !self.remembers(it))
-    }
-
-    fn remembers(&self, stand_in: &StandIn) -> bool {
-        self.tick < stand_in.since + memory_ticks(self.rule)
+        absent.is_missing()
+            && absent.stand_in.is_some_and(|it| self.tick >= it.since + memory_ticks(self.rule))
     }
 
     /// Shippers take a while to find a site that has come back on a new disk.

@@ -231,9 +231,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
             absences.restarted =
                 restarted.iter().filter_map(|it| Some((**it, stand_ins.before_return(it.site)?))).collect();
             absences.given_up = stand_ins.never_heard.given_up_at(tick).collect();
-            let away = scope.excluded.iter().filter(|site| at_hand.binary_search(site).is_err());
-            absences.long_excused =
-                away.filter_map(|site| stand_ins.of(*site)).filter(|it| !it.is_fresh_at(tick)).collect();
             absences.downtimes = downtimes.clone();
             absences.are_all_refilling =
                 at_hand.iter().all(|it| stand_ins.before_refilling(*it, tick).is_some());

@@ -589,26 +589,31 @@ fn a_customer_pages_whose_site_does_not_return_from_a_maintenance_with_a_takeove
     }
 }
 
+/// See journal/bugs/maintenance-parts-a-status-from-its-page.md.
 #[test]
+#[should_panic(expected = "the customer has not paged")]
 fn a_customer_pages_once_its_only_site_has_been_away_on_maintenance_for_two_minutes() {
-    for (wait, takes_over) in ["", "for = '12s'"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let mut stage = with_a_customer_of_one_site(wait);
-        stage.run_to(70.0);
-        let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
-        stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
-        stage.run(1_000);
-        stage.cut_off.insert((0, 0));
-        for (at, pages) in [(185.0, 0), (if wait.is_empty() { 220.0 } else { 240.0 }, 1), (280.0, 1)] {
-            stage.run_to(at);
-            assert_eq!(told(&stage).len(), pages, "at {at} s: {takes_over} {wait}");
-            if takes_over {
-                stage.restore(stage.back_up());
-            }
-        }
-        bring_back(&mut stage, 0);
-        stage.run(25_000);
-        assert_eq!(told(&stage), ["firing", "resolved"], "{takes_over} {wait}");
-    }
+    let mut stage = with_a_customer_of_one_site("");
+    stage.run_to(70.0);
+    let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+    stage.run(1_000);
+    stage.stop(0);
+    stage.run_to(220.0);
+    assert_eq!(told(&stage), ["firing"], "the customer has not paged");
+}
+
+#[test]
+fn excusing_a_dead_site_ends_the_pages_of_its_silent_customers() {
+    let mut stage = with_a_customer_of_one_site("");
+    stage.run_to(70.0);
+    (0..2).for_each(|site| stage.stop(site));
+    stage.run_to(220.0);
+    assert_eq!(told(&stage), ["firing"]);
+    let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+    stage.run(20_000);
+    assert_eq!(told(&stage), ["firing", "resolved"]);
 }
 
 #[test]

@@ -71,7 +71,7 @@ impl LedgerProver {
         }
     }
 
-    /// The local keys that a site has taken along, and that have no alert yet. The kernel must cut those.
+    /// The local keys that a missing site may have taken along, and that have no alert yet. The kernel must cut those.
     /// They are given at each round, since a cut that has no site at hand leaves them calm.
     pub(super) fn take_deserted_keys(&mut self, scope: &Scope, keys: &Keys) -> Vec<Slot> {
         let (mut sites, mut slots) = (std::mem::take(&mut self.local.sites), Vec::new());
@@ -85,7 +85,9 @@ impl LedgerProver {
                 let stated = self.feeds.get(site).and_then(|feed| feed.stated_at(self.tick));
                 return stated.is_none_or(|it| it.window.is_blank() || !it.terms.pushes_all);
             }
-            let Some(since) = scope.gone_since(*site, self.tick) else {
+            // A site that is missing may have shared the key with one that is away on maintenance.
+            let away = scope.gone_since(*site, self.tick).filter(|_| !scope.missing.is_empty());
+            let Some(since) = away else {
                 return scope.members.binary_search(site).is_ok();
             };
             if !self.panel.sites().is_empty() && self.zones_of(id).is_none_or(|it| it.needs_witness()) {
@@ -99,7 +101,7 @@ impl LedgerProver {
 }
 
 impl LedgerMonitor {
-    /// A site that has just left on maintenance gives its keys no alerts, so nothing else would name them to the next monitor.
+    /// A site that is away on maintenance gives its keys no alerts, so nothing else would name them to the next monitor.
     pub fn note_local_keys(&self, all: &mut LastSums) {
         let (prover, mut by_site) = (&self.prover, BTreeMap::<_, Vec<_>>::new());
         for (id, site) in prover.local.sites.iter().filter(|(_, site)| !prover.panel.has(**site)) {
