@@ -10,4 +10,7 @@
 
 **Test.** `restarts_that_overlap_page_no_low_total`.
 
-**Cost.** None is known.
+**What failed.** At first any stand-in served, even that of an earlier gap. A restart too quick to be noticed then seemed to have lasted since that gap, and the page of a true fall was lost (`restart-after-a-blip-loses-a-fall`, by a tester of the fixes).
+Now only a site that was found missing gets this: `a_quick_restart_does_not_stretch_an_earlier_gap_over_a_true_fall`.
+
+**Cost.** A true fall may wait for the lease that a restarted site's shippers get.

@@ -212,11 +212,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
             |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
         let lease_ticks = subject.lease_ms / TICK_MS;
         // Shippers get a lease to send what they have kept meanwhile.
-        let downtime = |&Return { site, tick: through, .. }: &Return| {
-            // Its stand-in is in force until a round has had all its sums. That fills its unseen gaps in any case.
+        let downtime = |&Return { site, tick: through, was_missing, .. }: &Return| {
+            // The stand-in from its absence is in force until a round has had all its sums. That fills its unseen gaps in any case.
             let is_seen =
                 lacks.get(&site).is_none_or(|it| matches!(it, Lack::Gaps(gaps) if !gaps.has_unseen()));
-            let stand_in = stand_ins.before_refilling(site, tick).or(stand_ins.of(site).filter(|_| is_seen));
+            let stand_in = stand_ins
+                .before_refilling(site, tick)
+                .or(stand_ins.of(site).filter(|_| was_missing && is_seen));
             let stand_in = stand_in.filter(|_| tick < through + lease_ticks)?;
             let gap = Gap {
                 from: stand_in.word.tick.max(stand_in.since - lease_ticks).min(through),

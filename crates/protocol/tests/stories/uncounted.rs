@@ -258,6 +258,20 @@ fn a_withheld_page_waits_for_the_shippers_of_a_site_that_has_just_started() {
 }
 
 #[test]
+fn a_quick_restart_does_not_stretch_an_earlier_gap_over_a_true_fall() {
+    let config = totals("below = 270")[0].replace("window = '10s'", "window = '60s'");
+    let mut stage = staged(&config, [200, 50, 50]);
+    let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(31.0));
+    stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+    stage.run_to(60.0);
+    stage.restart_with(0, true);
+    stage.run(2_000);
+    set_totals(&mut stage, [100, 50, 50]);
+    stage.run(3_000);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+#[test]
 fn restarts_that_overlap_page_no_low_total() {
     for (config, offset_ms) in
         totals("below = 150").iter().flat_map(|it| (0..1_500).step_by(300).map(move |ms| (it, ms)))
