@@ -10,4 +10,4 @@
 
 **Test.** `a_kept_page_stays_open_while_the_gap_of_a_restart_may_hide_its_failure`.
 
-**Cost.** Such a page may stay open until the gap has left the window, as it does without maintenance.
+**Cost.** Such a page may stay open until the gap has left the window, as it does without maintenance. It can also [wait for a healthy site's dead source](kept-page-waits-for-a-bystanders-source.md).

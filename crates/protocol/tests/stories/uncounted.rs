@@ -880,3 +880,20 @@ fn a_gap_pages_no_calm_key_for_a_fall_against_the_past() {
     stage.run(5_000);
     assert_eq!(told(&stage), [""; 0], "the gap has paged");
 }
+
+/// See journal/bugs/kept-page-waits-for-a-bystanders-source.md.
+#[test]
+#[should_panic(expected = "a bystander holds the page")]
+fn a_page_that_was_kept_through_maintenance_resolves_beside_a_bystanders_dead_source() {
+    let mut stage = kept_for_an_excused_site(&totals("above = 270")[0]);
+    let from = Stage::tick_ending(80.0);
+    stage.gaps[1] =
+        Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through: from, is_growing: true }]);
+    stage.run_to(85.0);
+    bring_back(&mut stage, 0);
+    stage.run_to(100.0);
+    assert_eq!(told(&stage), ["firing"]);
+    set_totals(&mut stage, [1; 3]);
+    stage.run_to(130.0);
+    assert_eq!(told(&stage), ["firing", "resolved"], "a bystander holds the page");
+}
