@@ -10,6 +10,9 @@ Also, once a restore was proved, any held page could be adopted, even one that t
 
 **Fix.** An incident adopts nothing if its rule has been judged without the same sites, and by the same rules and fleet, for longer than the incident takes to open. Nor does one that replaces a held page which was found across in this term.
 
+**What failed.** At first that time left out the two minutes for which a missing site puts off a key's `below` total. A tester of the fix saw such a key notify again 122 s after a lost store, with `restore-pages-a-low-key-again`.
+`a_low_key_keeps_its_page_although_a_missing_site_puts_off_its_incident_for_two_minutes` shows the mend.
+
 **Not chosen.** Counting from the rule's first finding, as was meant. An incident would then page again whenever its site returned a few seconds after the others, or its rule was put back later. Neither does today.
 
 **Tests.** `an_incident_that_begins_after_a_loss_of_the_store_adopts_no_page_that_was_left_open`, whose cuts now lack their inputs too, and `a_failure_elsewhere_pages_although_the_held_incident_has_gone_on_through_a_restore`.
@@ -20,6 +23,6 @@ A tester of the fix showed the same for an incident that only `recover_at` or `k
 That looks just like a failure elsewhere while the site at fault is missing. Exempting such rules would lose their page in that case, which is worse, so the repeat stays.
 `an_incident_that_keeps_firing_through_a_restore_beside_a_missing_site_is_one_page` is expected to fail.
 
-**What is left.** Nobody knows which site was at fault for a page that the store has forgotten. So a failure elsewhere still joins it in the first seconds, or just after an edit or a site's return.
+**What is left.** Nobody knows which site was at fault for a page that the store has forgotten. So a failure elsewhere still joins it in the first seconds, or just after an edit or a site's return. Under a keyed `below` total that lasts two minutes.
 Only the rule's own status dates its findings, so a region's incident joins it at any time while other regions lack sites too.
 `a_failure_elsewhere_pages_although_it_begins_during_a_restore` is expected to fail.

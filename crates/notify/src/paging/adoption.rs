@@ -7,8 +7,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use safezone_protocol::timing::PROMISE_MS;
-use safezone_protocol::{Change, Epoch, Incident, Phase, Reason, SiteId, Status};
+use safezone_protocol::timing::{ABSENCE_TICKS, PROMISE_MS};
+use safezone_protocol::{Change, Epoch, Incident, Phase, Reason, SiteId, Status, TICK_MS};
 use safezone_rules::Rule;
 
 use crate::labels::{FLEET, INCIDENT};
@@ -96,7 +96,9 @@ impl Adoptions {
         else {
             return;
         };
-        let longest_wait_ms = rule.for_ms + rule.for_ms.min(lease_ms).max(PROMISE_MS);
+        // A missing site may have had a key's records, which puts off the incident of a rule that fires on silence.
+        let put_off_ms = if rule.key_limits.forget_after_ticks > 0 { ABSENCE_TICKS * TICK_MS } else { 0 };
+        let longest_wait_ms = put_off_ms + rule.for_ms + rule.for_ms.min(lease_ms).max(PROMISE_MS);
         let is_prompt =
             self.judged_since_ms(change).is_none_or(|ms| started_at_unix_ms <= ms + longest_wait_ms);
         // A page that has been found across in this term is not held on a backup's word.

@@ -107,6 +107,19 @@ fn an_incident_keeps_its_page_although_its_site_returns_long_after_a_loss_of_the
 }
 
 #[test]
+fn a_low_key_keeps_its_page_although_a_missing_site_puts_off_its_incident_for_two_minutes() {
+    for (seconds, told) in [(122, &["firing"][..]), (130, &["firing", "firing"])] {
+        let (mut alertmanager, mut world, id) =
+            after_each_loss().find(|(.., id)| id.rule == "keyed").unwrap();
+        world.give_keyed("below = 100");
+        world.publish_as(AlertId::of_rule(&id.rule), "partly-safe");
+        alertmanager.run(&mut world, seconds);
+        world.publish_as(id, "replaced");
+        assert_eq!(alertmanager.run(&mut world, 5), told);
+    }
+}
+
+#[test]
 fn a_failure_elsewhere_pages_although_the_held_incident_has_gone_on_through_a_restore() {
     for (mut alertmanager, mut world, id) in after_each_loss() {
         world.prove_restore(true);
@@ -247,7 +260,7 @@ fn an_adopted_page_resolves_as_soon_as_its_incident_ends() {
 #[should_panic(expected = "it has paged again")]
 fn an_incident_that_keeps_firing_through_a_restore_beside_a_missing_site_is_one_page() {
     let (mut alertmanager, mut world, id) = after_each_loss().find(|(.., id)| id.rule == "keyed").unwrap();
-    world.give_keyed("keep_firing_for = '5m'");
+    world.give_keyed("above = 0.1, keep_firing_for = '5m'");
     world.publish_as(AlertId::of_rule(&id.rule), "partly-safe");
     assert_eq!(alertmanager.run(&mut world, 15), ["firing"]);
     world.publish_as(id, "replaced");

@@ -162,12 +162,13 @@ impl World {
 
     /// Edits the rules so that the keyed one has an annotation.
     pub fn annotate(&mut self) {
-        self.give_keyed("annotations = { note = 'new' }");
+        self.give_keyed("above = 0.1, annotations = { note = 'new' }");
     }
 
-    /// Edits the rules so that the keyed one has this option.
-    pub fn give_keyed(&mut self, option: &str) {
-        let edited = CONFIG.replace("name = 'keyed'", &format!("name = 'keyed', {option}"));
+    /// Edits the rules so that the keyed one has this limit and these options.
+    pub fn give_keyed(&mut self, options: &str) {
+        let start = "name = 'keyed', value = 'count()'";
+        let edited = CONFIG.replace(&format!("{start}, above = 0.1"), &format!("{start}, {options}"));
         assert_ne!(edited, CONFIG);
         self.stored.rules.set = Arc::new(RuleSet::parse(&edited).unwrap());
         self.catch_up();
