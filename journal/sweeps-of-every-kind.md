@@ -1,7 +1,7 @@
 # Sweeps of every kind
 
 These are the sweeps of record. Each seed was fresh, and is counted as it first came out, under [the stricter checker](judges-that-excuse-less.md). None crashed.
-Only those at `d254b763` ran after the last changes to incidents. They are far fewer than [the last ones](wrong-seeds.md#the-sweeps-of-record), so a defect of one run in 2,000 could be missed.
+Later sweeps follow below. Of the first two, only the one at `d254b763` ran after the changes to incidents of that time. Its seeds are far fewer than [the last ones](wrong-seeds.md#the-sweeps-of-record), so a defect of one run in 2,000 could be missed.
 
 At `52c5fd7d` each kind ran five equal ranges, which begin 1,000 apart from its first seed. At `d254b763` it ran one more, which begins 20,000 after that seed.
 
@@ -65,3 +65,75 @@ The simulator has no shipper that catches up, no source that is down and no pars
 | 8800201003, 8800201120, 8800204123, 8800206113, 8800800006 | A low total's page is withheld for longer than the checker allows. In the first, a site turns 60% of its records away and says so late. In the last, a clone passes for a restart. The plan `8800201003-dense` is expected to be late |
 
 The other late seeds and 8800203123 are under 1.5 s late, and were not traced. Seeds 7710003 and 7710134 had failed on a build between f9bd6531 and `eda14fda`. They pass there under 24 timings each, with and without `--dense`, and their cause was not found.
+
+## The sweep at `408d672c`
+
+Each kind ran equal ranges that begin 1,000 apart from its first seed: nine of them, or eight for the last three kinds. No SAFE was wrong.
+
+| Arguments | First seed | Seeds | Wrong | Only late | Broke an invariant |
+|---|--:|--:|--:|--:|--:|
+| none | 9910000000 | 2,700 | 3 | 2 | 0 |
+| `--dense` | 9910100000 | 1,800 | 5 | 9 | 2 |
+| `--gaps` | 9910200000 | 1,800 | 0 | 1 | 0 |
+| `--clocks` | 9910300000 | 1,350 | 1 | 10 | 1 |
+| `--still` | 9910400000 | 900 | 3 | 0 | 0 |
+| `--never-whole` | 9910500000 | 540 | 1 | 0 | 0 |
+| `--rolling` | 9910600000 | 270 | 0 | 0 | 0 |
+| `--tables` | 9910700000 | 900 | 0 | 0 | 0 |
+| `--successions` | 9910800000 | 540 | 0 | 0 | 0 |
+| `--crowded` | 9910900000 | 135 | 0 | 0 | 0 |
+| `--checkpoints` | 9911000000 | 540 | 0 | 0 | 0 |
+| `--policy none` | 9911100000 | 480 | 0 | not judged | 0 |
+| `--policy random` | 9911200000 | 480 | 0 | not judged | 0 |
+| `--large` | 9911300000 | 8 | 1 | 0 | 0 |
+| **All** | | **12,443** | **14** | **22** | **3** |
+
+These were sorted by their stories. Only the first was traced in the code, and none was run on an earlier build.
+
+| Seeds | What they show |
+|---|---|
+| 9910000049, late | [A site that restarts on a slow disk is called missing](bugs/restart-on-a-slow-disk-is-missing-unasked.md). Fixed |
+| 9910002273 | The page of a correlation resolves 0.1 s after one of its three sites goes missing, although that site's last sums keep it across. The plan `page-resolves-as-its-site-goes-missing` is expected to fail |
+| 9910002174, 9910008017, 9910501034 | A new failure comes just as the site that holds the last incident returns, or its gap ends. That page stays open, and the failure gets none of its own. The plan `failure-as-a-holders-gap-ends-has-no-page-of-its-own` is expected to fail |
+| 9910102070 | Pages resolve 3 s into a site's refusal, like 8800207140 |
+| 9910101144, 9910103042, and late 9910103191 and 9910105001 | A low total's page is withheld beside a refusal, like 8800201003. In the last three the key is across for 15 to 35 s, and **nobody is paged** meanwhile |
+| 9910302023, and late 9910302134 and 9910308068 | [A lone coordinator hears one site, and one of the two clocks is wrong](bugs/lone-coordinator-and-one-site-disagree-on-the-time.md) |
+| 9910403098, 9910405082, 9910406023 | [Pages on still data](bugs/pages-still-open-or-end-on-still-data.md) |
+| 9911306000 | 800 sites return from an outage, and their rule is SAFE only after 4.7 s |
+| 9910108023, 9910108058 | They pass at `d94fb880`, and were not traced |
+| 9910100076, 9910103018, 9910307072 | The invariant takes a held incident under SAFE for wrong unless one of the alert's sites was away on maintenance. In each, that site has since been given another region, and the page waits out its `keep_firing_for`. With that assertion off, all three pass the checker. It was left as it is |
+
+Five other late seeds of `--clocks` have the complaint of [a maintenance that a fast clock ends](bugs/presumed-time-ends-maintenance.md), for up to 5 s. The rest were not traced.
+
+## The sweeps at `d94fb880` and `f294c2e6`
+
+Both ran the same kinds in the same way, from 9920000000 and 9930000000 on. None crashed, and no SAFE was wrong. One more fleet of 800 sites was stopped before its end.
+**Each seed that failed also fails at `408d672c`**, and as badly, so none is from the fixes between them.
+
+| Arguments | Seeds at `d94fb880` | Wrong | Only late | Seeds at `f294c2e6` | Wrong | Only late |
+|---|--:|--:|--:|--:|--:|--:|
+| none | 1,500 | 1 | 0 | 900 | 0 | 0 |
+| `--dense` | 1,000 | 1 | 2 | 400 | 1 | 3 |
+| `--gaps` | 1,000 | 0 | 0 | 400 | 0 | 0 |
+| `--clocks` | 750 | 3 | 4 | 300 | 0 | 0 |
+| `--still` | 500 | 3 | 0 | 200 | 0 | 0 |
+| `--never-whole` | 300 | 0 | 0 | 120 | 0 | 0 |
+| `--rolling` | 150 | 0 | 0 | 60 | 0 | 0 |
+| `--tables` | 500 | 0 | 0 | 200 | 0 | 0 |
+| `--successions` | 300 | 0 | 0 | 120 | 0 | 0 |
+| `--crowded` | 75 | 0 | 0 | 30 | 0 | 0 |
+| `--checkpoints` | 300 | 0 | 0 | 120 | 0 | 0 |
+| `--policy none` | 300 | 0 | not judged | 120 | 0 | not judged |
+| `--policy random` | 240 | 0 | not judged | 120 | 0 | not judged |
+| `--large` | 4 | 0 | 0 | 1 | 0 | 0 |
+| **All** | **6,919** | **8** | **6** | **3,091** | **1** | **3** |
+
+| Seeds | What they show |
+|---|---|
+| 9920000007 | A missing site holds a page for at least 18 s longer than the checker allows. The plan `9920000007` is expected to fail |
+| 9920100019, 9920301078, 9930100148 | A page resolves 2 to 5 s into a site's refusal, like 8800207140 |
+| 9920400054, 9920401073 | On still data, a page is replaced by a new one while two sites are briefly away on maintenance. The plan `9920401073-still` is expected to fail |
+| 9920401052 | A key [pages on still data](bugs/pages-still-open-or-end-on-still-data.md) |
+| 9920304049, 9920304058 | A site is missing for 11 and 30 s too long, after its coordinators have started on wrong clocks. They look like 8800403048 |
+
+None was traced in the code. Among the late ones, a page comes 43 s late or never in 9930100042, and 11 s in 9930100137.
