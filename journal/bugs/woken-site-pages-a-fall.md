@@ -9,6 +9,7 @@
 **Fix.** If a site reports a gap within a second of its return, its sums from before the absence stand in, as if it had returned with that gap. Neither rule paged in 4 of 4 runs.
 
 **What failed.** Only passing over the drained sums left a keyed rule with no stand-in, since it hears of the gap before its next sums.
+At first any restart counted as a return, so a site that crashed every second kept its healthy stand-in and hid its failure (`crash-loop-hides-a-failure`, by a tester of the fixes). Now only an absence that the leader has noticed does, since that renews the stand-in. The test is `a_site_in_a_crash_loop_does_not_hide_its_failure`.
 
 **Test.** `a_paused_site_pages_no_low_total_although_it_learns_of_its_gap_only_after_its_return`.
 

@@ -272,6 +272,26 @@ fn a_quick_restart_does_not_stretch_an_earlier_gap_over_a_true_fall() {
 }
 
 #[test]
+fn a_site_in_a_crash_loop_does_not_hide_its_failure() {
+    for config in totals("above = 270") {
+        for (clear_ms, gap_ms) in [(300, 200), (300, 400), (200, 600), (600, 200), (500, 400)] {
+            let mut stage = staged(&config, [1; 3]);
+            for nth in 0..40 {
+                let from = Stage::tick_ending(30.0) + nth * (clear_ms + gap_ms) / 100;
+                stage.gaps[0] = Gaps::default();
+                stage.stop(0);
+                stage.restart_with(0, true);
+                set_totals(&mut stage, [if nth < 10 { 1 } else { 900 }, 1, 1]);
+                stage.run(clear_ms);
+                stage.gaps[0].add(Gap { cause: Caveat::SourceDown, from, through: from, is_growing: true });
+                stage.run(gap_ms);
+            }
+            assert_eq!(told(&stage), ["firing"], "{clear_ms} {gap_ms} {config}");
+        }
+    }
+}
+
+#[test]
 fn restarts_that_overlap_page_no_low_total() {
     for (config, offset_ms) in
         totals("below = 150").iter().flat_map(|it| (0..1_500).step_by(300).map(move |ms| (it, ms)))
