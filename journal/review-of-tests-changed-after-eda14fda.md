@@ -54,13 +54,13 @@ Three of its excuses are within the promises: an absent site's last sums for two
 
 ## The changes after 6e9a83e0
 
-Another model, which wrote none of them, read the changes from there through d94fb880, and ran the tests that it mended.
+Another model, which wrote none of them, read the changes from there through 69ff8f64, and ran the tests that it mended.
 
 | What changed | Verdict |
 |---|---|
 | The test of a label that takes a last site got a lease of a minute in place of 4 s (b32a6a92) | **Weaker.** It hid that a confirmation ran out after a lease. That is fixed, so the 4 s are back |
 | Undoing the fill of a short window over a long one dropped both tests of a true surge (5faa0bce) | **Weaker.** Nothing kept that fix from coming back. `a_surge_that_a_gap_could_explain_pages_by_its_deadline` is back, and fails with it |
-| Undoing the restart of a wait beside a drained site had no test (b32a6a92) | Added: `a_wait_goes_on_when_its_failure_moves_off_a_site_that_is_drained` |
+| Undoing the restart of a wait beside a drained site had no test (b32a6a92) | Added: `a_wait_goes_on_when_its_failure_moves_off_a_site_that_is_drained`, which fails with that restart |
 | `7300047-tables` got another seed, under which it is late (c3b2aa3f) | It passes under the old seed's 12 timings, so it showed nothing. But the timing under which it is **wrong** had no expected failure. That is now `7300196-tables` |
 | `lone-coordinator-restarts-on-a-narrow-line` lost its mark | Stricter |
 | The guarantees: under a comparison with the past, any source that is down counts as an outage (408d672c) | It stays. The promises have a blind rule fire on what its site has, and hold back a page only for a source that was stopped in good order. The sentence narrows an exception, and adds none |
@@ -73,9 +73,11 @@ Another model, which wrote none of them, read the changes from there through d94
 | `explain` is tested with a clock that is 390 ms ahead, in place of 50 and 140 | Stricter |
 | A series that is no number no longer fails its whole page (d94fb880) | As strict. New tests demand that the source is still down |
 | The pager's tests give it cuts without inputs, and several stories lost their marks | Stricter |
+| The guarantees had a key page once its only site had been on maintenance for two minutes (255e85b4) | Undone, with that sentence. A group whose sites are all on maintenance pages nobody, so the expected failure that demanded the page now demands none. It asserts nothing of the key's status |
+| The key with barely enough records stays paged for 8 s of its site's absence (255e85b4) | Stricter. An absence of over a lease is a new expected failure |
 | Two falsehoods of `checks/operations.py` were missed after a restore under a leader | They were no falsehoods there. They took a page that was sent again under its id for the one repeat that is allowed, so they forged only that repeat. They now pass over such a page. No judge changed |
 
-Each row of the known issues names only expected failures that exist, and each of those has a row.
+The review did not cover its own mends. Each row of the known issues names only expected failures that exist, and each of those has a row.
 
 ## Taking the fixes out
 
