@@ -68,6 +68,7 @@ pub struct SeriesQuery {
 /// A rule's value over the last day. Beyond the last hour, it has each minute's lowest and highest points.
 #[utoipa::path(get, path = "/v1/rules/{name}/series", params(("name" = String, Path), SeriesQuery), responses(
     (status = 200, body = json::Series), (status = 404, description = "No such rule is running"),
+    (status = 503, description = "This replica has yet to read the saved points"),
 ))]
 pub async fn series(
     State(api): Shared,
@@ -75,8 +76,10 @@ pub async fn series(
     Query(query): Query<SeriesQuery>,
 ) -> Answer<json::Series> {
     let fingerprint = find(&api.replica.store.stored(), &name)?.fingerprint;
-    api.charts.loaded().await;
-    Ok(Json(api.charts.series(fingerprint, Tick(query.since_tick.unwrap_or(0)))))
+    let series = api.charts.whole_series(fingerprint, Tick(query.since_tick.unwrap_or(0))).await;
+    series
+        .map(Json)
+        .ok_or_else(|| ApiError::unavailable("this coordinator is still reading its charts from the store"))
 }
 
 /// A rough line of every rule's value over the last ten minutes.

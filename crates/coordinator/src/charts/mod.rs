@@ -9,6 +9,7 @@ mod saved;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use safezone_net::now;
 use safezone_protocol::{TICK_MS, Term, Tick};
 use safezone_store::Leased;
@@ -32,8 +33,11 @@ const GAP_WORTH_LOADING: Duration = Duration::from_secs(10);
 /// After this long it may have missed a cut, and reads the minutes around that.
 const GAP_WORTH_MENDING: Duration = Duration::from_secs(1);
 
-/// How long a request waits for the first load, before it is answered with what there is.
+/// How long a request waits for the first load, before it is refused.
 const LOAD_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A day has 85 notes, and each read takes a round trip among the members of etcd.
+const READS_AT_ONCE: usize = 4;
 
 /// With more rules than this, only each minute's extremes are saved, to keep the load on the store small.
 const DETAILED_RULES_MAX: usize = 200;
@@ -58,9 +62,14 @@ impl Charts {
             .unwrap_or_default()
     }
 
-    /// Waits briefly for the saved points.
-    pub async fn loaded(&self) {
-        let _ = timeout(LOAD_PATIENCE, self.is_loaded.subscribe().wait_for(|is_loaded| *is_loaded)).await;
+    /// The same, or none if the saved points do not come soon. A client goes on from the newest point that it has, so it
+    /// would never get older ones that were left out.
+    pub async fn whole_series(&self, fingerprint: u64, since: Tick) -> Option<Series> {
+        timeout(LOAD_PATIENCE, self.is_loaded.subscribe().wait_for(|is_loaded| *is_loaded))
+            .await
+            .ok()?
+            .ok()?;
+        Some(self.series(fingerprint, since))
     }
 
     /// Runs for ever.
@@ -123,8 +132,12 @@ impl Charts {
 
     async fn load(&self, store: &Store, since: Tick) {
         let (tick, mut found) = (now().tick(), HashMap::<u64, Series>::new());
-        for (name, _) in [MINUTES, HOURS].into_iter().flat_map(|ring| ring.notes_between(since, tick)) {
-            for (fingerprint, series) in saved::decode(&store.note(&name).await.unwrap_or_default()) {
+        let notes = MINUTES.notes_between(since, tick).chain(HOURS.notes_between(since, tick));
+        let mut notes = stream::iter(notes)
+            .map(|(name, _)| async move { store.note(&name).await })
+            .buffered(READS_AT_ONCE);
+        while let Some(note) = notes.next().await {
+            for (fingerprint, series) in saved::decode(&note.unwrap_or_default()) {
                 let all = found.entry(fingerprint).or_default();
                 all.exact.extend(series.exact);
                 all.estimates.extend(series.estimates);
@@ -193,11 +206,11 @@ impl Charts {
 mod tests {
     use super::*;
 
-    /// See journal/bugs/chart-lacks-its-past-after-a-start.md.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the call goes on without the saved points")]
     async fn there_is_no_chart_until_the_saved_one_has_been_read() {
-        let waited = timeout(2 * LOAD_PATIENCE, Charts::default().loaded()).await;
-        assert!(waited.is_err(), "the call goes on without the saved points");
+        let charts = Charts::default();
+        assert!(charts.whole_series(1, Tick(0)).await.is_none());
+        charts.is_loaded.send_replace(true);
+        assert!(charts.whole_series(1, Tick(0)).await.is_some());
     }
 }
