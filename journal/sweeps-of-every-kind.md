@@ -137,3 +137,5 @@ Both ran the same kinds in the same way, from 9920000000 and 9930000000 on. None
 | 9920304049, 9920304058 | A site is missing for 11 and 30 s too long, after its coordinators have started on wrong clocks. They look like 8800403048 |
 
 None was traced in the code. Among the late ones, a page comes 43 s late or never in 9930100042, and 11 s in 9930100137.
+
+About 3,200 further seeds, on builds amid those fixes, had two failures that `408d672c` has too. `--clocks --seed 5724005` breaks the same invariant, also with a site that is given another region during its maintenance. `--clocks --seed 5724179` is UNCERTAIN for 14.8 s with no cause, and was not traced.

@@ -9,8 +9,11 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 - [A site that is added blinds low totals](added-site-blinds-low-totals.md)
 - [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
+- [An incident that ends just after a restore resolves up to 2 s late at Alertmanager](adopted-page-is-shown-for-2-s-again.md)
+- [An alert on a metric that is new to `scrape` pages for most of a window](alert-on-a-newly-scraped-metric-pages.md)
 - [A cluster of Alertmanagers pages again after each resolution](alertmanager-replicas-page-again-after-each-resolution.md)
 - [Another team's short window dropped a rule's timeouts](another-teams-short-window-drops-records.md)
+- [After a stop, a backlog pages as a surge most of a window later](backlog-pages-a-surge-a-window-later.md)
 - [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
 - [A resolution that was waiting in a backup ended a later incident](backup-repeats-a-resolution.md)
 - [Some bulk work was done outside the budget of the leader's step](bulk-work-escapes-the-steps-budget.md)
@@ -18,13 +21,15 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
 - [`copytruncate` to an unknown place lost the lines of a stop in silence](copytruncate-of-an-empty-log-loses-lines.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
+- [A `scrape` that keeps dying before its second reading leaves its rules SAFE](crash-looping-scrape-is-safe.md)
 - [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
 - [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
+- [A region whose sites all die never pages for silence](dead-region-never-pages.md)
 - [`scrape` took a failed exporter for up if it still declared its metric](declared-metric-hides-an-outage.md)
 - [The default check of ages hid timeouts](default-age-hides-timeouts.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](doubt-after-a-duplicate-lasts-too-long.md)
 - [An edit of a setting put thousands of firing keys in doubt for a moment](edit-of-a-setting-doubts-firing-keys.md)
-- [`explain` could lack a batch that had just been acknowledged](explain-lacks-a-batch-just-acknowledged.md)
+- [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
 - [Three kinds of failover take over 3 s](failovers-that-take-over-3-s.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
@@ -36,8 +41,10 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [HAProxy's lines with long URLs are rejected](haproxy-lines-with-long-urls-are-rejected.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
 - [Importing one more alert could restart every wait](import-of-another-alert-restarts-every-wait.md)
+- [An imported alert on a counter of seconds saw only whole seconds](imported-counter-of-seconds-counts-whole-units.md)
 - [An imported comparison with the past paged until there was a past](imported-surge-pages-everyone-for-a-whole-offset.md)
 - [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
+- [A page that was kept through maintenance waits for a healthy site's dead source](kept-page-waits-for-a-bystanders-source.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](key-that-found-room-waits-out-its-for.md)
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
@@ -50,21 +57,26 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A change is late if the leader loses a store that is slow](leader-loses-a-slow-store.md)
 - [A leader whose `POST` alone fails at a webhook is replaced late](leader-whose-posts-fail-is-replaced-late.md)
 - [A log format's last variable took in the rest of the line](log-format-last-variable-takes-the-rest.md)
+- [The lines of an unrelated log diluted an imported alert](log-lines-dilute-an-imported-alert.md)
+- [A lone coordinator that restarts, and hears only one site, cannot tell whose clock is wrong](lone-coordinator-and-one-site-disagree-on-the-time.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](long-outage-doubts-a-new-wait.md)
 - [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
-- [Maintenance parts a status from its page](maintenance-parts-a-status-from-its-page.md)
 - [A restart on maintenance starts `for` again](maintenance-restarts-a-wait.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [New `decimals` on a `by` field page every firing key again](new-decimals-of-a-key-page-again.md)
 - [A site on a new disk ends the page of a slight failure](new-disk-ends-a-slight-failure.md)
 - [A site's new disk hides a new key's failure elsewhere](new-disk-hides-a-new-keys-failure.md)
+- [A new disk pages a healthy customer for a surge against its past](new-disk-pages-a-surge.md)
 - [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
 - [A new rule waits two minutes on steady records](new-rule-waits-two-minutes-on-steady-records.md)
+- [A new rule with a short window pages beside a `scrape` that reads seldom](new-short-rule-pages-beside-a-slow-scrape.md)
 - [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
 - [A new site was SAFE over records that its old seed file had not weighed](old-seed-file-weighs-records-otherwise.md)
 - [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
+- [One series that was NaN made `scrape` drop the whole page](one-nan-series-blinds-scrape.md)
+- [An outage just after a restart pages late](outage-after-a-restart-pages-late.md)
 - [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
-- [An outage beside stray lines paged nobody](outage-beside-strays-is-never-paged.md)
+- [An outage beside stray lines pages late, or not at all](outage-beside-strays-is-never-paged.md)
 - [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
 - [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
 - [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
@@ -77,13 +89,16 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A page that a proxy before Alertmanager refuses is lost if its incident ends first](refused-page-counts-as-heard.md)
 - [A site that rejected every record resolved its page](rejected-records-resolve-a-page.md)
 - [Renaming a site at fault pages again](renamed-site-pages-again.md)
-- [A page whose request failed can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
+- [A page can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
+- [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
+- [One outage pages twice if its largest site restarts just after the page](restart-pages-one-outage-twice.md)
 - [With `--retire-on-stop`, a restart of a shipper paged a low total](restart-with-retire-on-stop-pages.md)
 - [A restart withholds the page of a real fall](restart-withholds-a-real-fall.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](restart-without-the-store-delays-the-majority.md)
 - [A restored store was SAFE over sites that had been replaced](restore-is-safe-over-sites-that-were-replaced.md)
 - [A backup from during an incident makes the finished alert fire again](restore-revives-finished-alert.md)
 - [After a restore, a page whose labels have since been edited is repeated, and is not resolved](restore-strands-a-relabelled-page.md)
+- [After a restore, a failure elsewhere notified nobody](restore-swallows-a-failure-elsewhere.md)
 - [After a restore, a key pages by a limit that had been loosened](restored-row-pages-falsely.md)
 - [After etcd was restored, every finished incident paged again](restored-store-replays-pages.md)
 - [The runbook's way to restore the fleet paged for healthy regions](restoring-labels-pages.md)
@@ -92,7 +107,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A metric's first burst was dropped](scrape-drops-a-metrics-first-burst.md)
 - [A metric that expired left its source down for good](scrape-is-down-for-good-once-a-metric-expires.md)
 - [A `scrape` that started in its exporter's outage was up](scrape-that-starts-in-an-outage-is-up.md)
-- [A second `tail` of one log leaves an entry that blinds the site](second-tail-leaves-a-phantom.md)
 - [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A restart pages before the shipper has caught up](site-restart-pages-before-its-shipper-catches-up.md)
@@ -102,22 +116,26 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A stopped `scrape` paged for a drop in traffic](stopped-scrape-raises-a-page.md)
 - [A dead `tail` left its rules SAFE](stopped-tail-leaves-a-rule-safe.md)
+- [`store save` saved a store that was behind](store-save-saves-a-store-that-is-behind.md)
 - [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
 - [A webhook that slowed down in a storm had six pages queued before another rule's](storm-queues-before-another-rules-page.md)
 - [Stray lines beside rare batches keep a site UNCERTAIN](strays-beside-rare-batches-blind-a-site.md)
 - [A table keeps no room for its keys under a rule with two fields in `by`](table-keeps-no-room-under-two-fields.md)
+- [`tail` left HAProxy's timeouts out of a short rule](tail-drops-haproxys-timeouts.md)
 - [`tail` joins half a line, whose end was dropped, to the next line](tail-glues-a-dropped-half-line-to-the-next-line.md)
 - [`tail` sends a log again if an edit has left nothing of its lines](tail-resends-a-rewritten-log.md)
 - [After a rotation with `extension`, `tail` sends another log too](tail-sends-another-log-after-an-extension-rotation.md)
 - [`tail` skipped a batch after a long stop, or a file with another's first 4 KiB](tail-skips-a-batch-after-a-long-stop.md)
+- [`tail` skips a file behind a link that has moved on twice](tail-skips-a-file-behind-a-link.md)
 - [A takeover during a restart pages falsely](takeover-during-a-site-restart-pages-falsely.md)
+- [A takeover just after a site's restart pages a low total](takeover-just-after-a-restart-pages.md)
 - [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](two-edits-prolong-the-doubt-after-a-flood.md)
-- [An unrelated rule erased the gap of a `tail` that returned](unrelated-rule-erases-a-tails-gap.md)
 - [An unrelated `NAME_up 0` blinds a counter that has yet to count](unrelated-up-gauge-blinds-a-blank-counter.md)
 - [An upgrade from ff81bee6 pages falsely if a site is away](upgrade-beside-an-absent-site-pages.md)
 - [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
 - [A site on an empty disk forgets a dead source](wiped-site-forgets-a-dead-source.md)
+- [A site that woke from a pause paged a fall](woken-site-pages-a-fall.md)
 - [A wrong clock keeps a secured site from starting](wrong-clock-keeps-a-secured-site-from-starting.md)
 
 ## Limits
@@ -177,6 +195,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A calm fleet was asked for all its keys, and that deposed the leader](calm-keys-are-all-asked-for.md)
 - [Keys that had only been pending stayed in the store for good](calm-keys-stay-stored.md)
 - [The warning that a certificate would end resolved when it did](certificate-alert-ends-too.md)
+- [A coordinator that has just started gives a chart without its past](chart-lacks-its-past-after-a-start.md)
 - [The outside check takes the end of a joined alert for the end of the next incident](check-confuses-a-joined-alert-with-the-next.md)
 - [The outside check missed a partial finding that was paged beside its open alert](check-misses-a-joined-partial-finding.md)
 - [`checked_through_tick` named a tick at which nobody had checked the rule](checked-through-tick-overstates-the-evidence.md)
@@ -261,6 +280,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [An excused site holds a page that its records do not call for](excused-bystander-holds-a-page.md)
 - [A site whose certificate has ended takes no records, and its rules stay SAFE](expired-site-stays-safe.md)
 - [`explain` divided a shortened rate by the whole window](explain-divides-a-shortened-rate-by-the-whole-window.md)
+- [`explain` could lack a batch that had just been acknowledged](explain-lacks-a-batch-just-acknowledged.md)
 - [A collector that had always failed hid the failure of its whole exporter](failed-collector-hides-an-exporters-failure.md)
 - [After a renewal that failed, `certs list` showed dates that no certificate had](failed-renew-shows-new-dates.md)
 - [A page that failed could be tried again without any pause, and hold up its rule for good](failing-page-is-tried-without-a-pause.md)
@@ -404,6 +424,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A false page opens as a maintenance ends and its site returns](maintenance-ends-as-its-site-returns.md)
 - [A region that was away for maintenance kept its rule from being FIRING](maintenance-hides-rules-firing.md)
 - [A rule can be UNCERTAIN for a moment as a site on maintenance goes away](maintenance-is-briefly-uncertain.md)
+- [Maintenance parts a status from its page](maintenance-parts-a-status-from-its-page.md)
+- [A restart on maintenance resolved a page if the site came back with a gap](maintenance-restart-resolves-a-high-total.md)
 - [A maintenance runs by the leader's wall clock](maintenance-runs-by-the-leaders-wall-clock.md)
 - [Beside a site on maintenance, a dip that is shorter than `for` pages](maintenance-serves-the-wait-of-a-short-dip.md)
 - [The 257th edit of a store that was behind acted as `store confirm`](many-edits-confirm-a-lost-store.md)
@@ -456,6 +478,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Other JSON passes for an empty OTLP request](other-json-passes-for-otlp.md)
 - [An OTLP backlog counted as new if its records had only an observed time](otlp-backlog-counts-as-new.md)
 - [OTLP in JSON lost or changed records that protobuf did not](otlp-json-differs.md)
+- [Two restarts that overlapped paged a healthy customer](overlapping-restarts-page-a-low-total.md)
 - [A batch that was too large got another batch's acknowledgement](oversized-batch-of-another-digest-is-acknowledged.md)
 - [Alertmanager did not get a rule's own annotation named `dashboard`](own-annotation-is-overwritten.md)
 - [A grouped rule's own partial finding could be untrue for a moment](own-finding-comes-before-its-keys.md)
@@ -504,7 +527,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A key that came twice kept the fields under its first value](repeated-parent-key-keeps-its-first-children.md)
 - [After a takeover in a storm, a repeat can come after its id has left the last 1,000](repeats-outrun-the-last-thousand-ids.md)
 - [Several flooded rules make a report that the coordinator must refuse](report-outgrows-its-link.md)
-- [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
 - [Made-up keys filled the leader's memory with resolved alerts](resolved-alerts-pile-up.md)
 - [A restart hides that input was stamped on a slow guess](restart-after-a-slow-guess-loses-input-and-is-safe.md)
 - [A restart after a flood leaves every customer UNCERTAIN](restart-after-flood-doubts-all.md)
@@ -514,6 +536,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A site forgot a source that was down](restart-forgets-that-an-exporter-is-down.md)
 - [A site's restart often left `audit` with no verdict on a forgotten key](restart-forgets-when-keys-were-forgotten.md)
 - [After a restart, a page waits for a healthy site](restart-holds-a-page-for-a-healthy-site.md)
+- [A site that restarted on a slow disk was called missing without being asked](restart-on-a-slow-disk-is-missing-unasked.md)
 - [A restart on maintenance resolves a page, and pages again](restart-on-maintenance-resolves-and-pages-again.md)
 - [A short restart of one site pages for a total that fires `below`](restart-pages-a-total-that-fires-below.md)
 - [`status --check` passed for a site with no input, after its restart](restart-passes-for-input.md)
@@ -552,9 +575,12 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Rolling a coordinator back resolved the pages of every rule with `for`](rollback-resolves-pages.md)
 - [A rollback to a copy that was made while the site was unheard went unnoticed](rollback-to-a-copy-made-while-unheard-is-safe.md)
 - [A webhook that one leader lacks keeps its page open for good](rolling-in-a-webhook-strands-its-page.md)
+- [A rolling restart on maintenance paged a healthy low total](rolling-maintenance-pages-a-low-total.md)
 - [A rolling restart hid a crossing for as long as it lasted](rolling-restart-hides-a-crossing.md)
 - [Edits of rows confirmed a restored store](row-edits-confirm-a-restored-store.md)
+- [A row with another delimiter than its file's was one long key](row-with-another-delimiter-is-a-key.md)
 - [Rows of zeros were outside the bound on the leader's book](rows-of-zeros-outgrow-the-book.md)
+- [A rule that was grouped by `__name__` cost the coordinator all its metrics](rule-by-name-breaks-metrics.md)
 - [A grouped rule's own FIRING can name a cut on which no key is across](rule-fires-on-a-cut-with-no-key-across.md)
 - [A site that restarted while its answer was being fetched held up a keyed rule for 10 s](rule-is-filling-after-an-edit-and-restarts.md)
 - [A keyed rule's own SAFE can name a cut on which a key is across](rule-is-safe-on-a-cut-with-a-key-across.md)
@@ -583,6 +609,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After a restore, the second leader called a forgotten alert SAFE](second-leader-forgets-a-restore.md)
 - [A second leader could take a backup for a restart, and resolve a page during its incident](second-leader-trusts-a-backup.md)
 - [A second restart loses a site's last sums](second-restart-loses-a-sites-last-sums.md)
+- [A second restart within a window pages a healthy low total](second-restart-pages-a-low-total.md)
+- [A second `tail` of one log left an entry that blinded the site](second-tail-leaves-a-phantom.md)
 - [A changed `--config` replaces a site's rules at its next start](seed-file-replaces-a-sites-rules.md)
 - [A typo in `sites` resolved every page of a rule by region](selector-typo-resolves-regions.md)
 - [Fleets that shared an Alertmanager hid each other's death](shared-alertmanager-hides-dead-fleet.md)
@@ -626,7 +654,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [`store confirm` resolves the page of a failure that never stopped](store-confirm-resolves-live-pages.md)
 - [`store restore` stopped if its tables and the store's were over 100 together](store-restore-finds-no-room-for-its-tables.md)
 - [`store restore` silently retired a site that had joined by itself](store-restore-retires-a-site-that-joined-by-itself.md)
-- [`store save` saved a store that was behind](store-save-saves-a-store-that-is-behind.md)
 - [Stored sums cleared a culprit that was lost before a takeover](stored-sums-clear-a-lost-culprit.md)
 - [A storm that begins at a takeover is in doubt until it fires, although its keys fit](storm-at-a-takeover-overfills-a-query.md)
 - [A large storm had a healthy leader replaced](storm-deposes-leader.md)
@@ -706,6 +733,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A lull counted toward `keep_firing_for`](undefined-spell-ends-keep-firing.md)
 - [An unknown incident resolves the page that it replaces, and pages nobody](unknown-incident-resolves-the-page-that-it-replaces.md)
 - [An unrelated failure blinded a counter that had yet to count](unrelated-failure-blinds-a-declared-counter.md)
+- [An unrelated rule erased the gap of a `tail` that returned](unrelated-rule-erases-a-tails-gap.md)
 - [Eight fresh seeds failed](untraced-seeds.md)
 - [A mistake in an unused `--config` stops a start](unused-seed-file-stops-a-start.md)
 - [A key that was not watched was answered with a finding that it is not across](unwatched-key-is-answered-as-not-across.md)
