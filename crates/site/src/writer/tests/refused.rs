@@ -290,3 +290,33 @@ fn refused_batches_are_a_gap_from_the_first_and_keep_a_rule_from_safe_after_a_le
     site.idle(1);
     assert!(site.gaps().0.is_empty());
 }
+
+#[test]
+fn a_sources_gap_outlasts_a_kill_just_after_its_return_also_on_a_full_disk() {
+    let config = "rule = [{ name = 'r', value = 'count()[2m] + count()[10s]', above = 1 }]";
+    for (has_backlog, is_full, seconds) in [(true, false, 35), (false, false, 45), (true, true, 45)] {
+        let mut site = Site::new(config);
+        let hear = |site: &Site| {
+            let tick = lock(&site.writer.shared.core).now().tick();
+            let mut intake = lock(&site.writer.shared.intake);
+            if has_backlog {
+                intake.hear_caught_up(tick, heartbeat(), &site.writer.rules);
+            } else {
+                let missed = intake.sources.hear(tick, heartbeat(), None, false);
+                intake.gaps.extend(missed);
+            }
+        };
+        site.pass(1_000);
+        hear(&site);
+        for _ in 0..45 {
+            site.pass(900);
+            site.gaps();
+        }
+        hear(&site);
+        crate::state::FULL_WHILE.set(is_full.then(|| site.dir.path().to_owned()));
+        site.writer.maintain().unwrap();
+        crate::state::FULL_WHILE.set(None);
+        site.restart_with(config);
+        assert_eq!(site.gaps().1, seconds, "backlog: {has_backlog}, full: {is_full}");
+    }
+}
