@@ -80,8 +80,10 @@ fn a_kept_page_is_owed_its_resolution_once_its_site_is_back_and_well() {
 
 #[test]
 fn a_held_incident_hides_no_recovery_unless_a_site_was_on_maintenance() {
-    let plan = Saved::load(&saved::folder().join("6300101046-dense.toml")).unwrap().plan;
-    let mut record = wrong_or_late::sound(&plan);
+    // It recovers while one site is on maintenance and another is missing. A failure elsewhere is still waiting as both are back.
+    let episodes =
+        [away(3, 64..102), episode(65_000, 35_000, Fault::Maintenance(0)), away(0, 70..95), end_at(140)];
+    let mut record = story(&format!("{ERRORS}, for = '20s'"), BY[0], &[(0, 35..80), (1, 85..125)], &episodes);
     record.maintenance.clear();
     let broken = promises::check(&record).broken;
     assert!(broken.iter().any(|it| it.evidence.contains("it was firing, and is not back")), "{broken:#?}");
