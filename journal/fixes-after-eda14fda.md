@@ -27,3 +27,11 @@ Six fixes were undone, since they did more harm than their bugs: three of the pa
 [One was kept](bugs/new-disk-hides-a-new-keys-failure.md) although it can page falsely, since its bug lost a page.
 
 The wrong guess was that a small fix is a safe one. Nearly every rule that withholds a false page beside a gap also withheld a true one, and only a tester who tried the opposite input found that.
+
+## Seen by the last tester, and not traced
+
+408d672c has these too. They have no expected failure.
+
+- A site's exporter is down for 4 s, its traffic then truly falls, and the site is stopped for 3 s. [The page of that fall against the past](bugs/overlapping-restarts-page-a-low-total.md) was lost in 1 of 3 runs, and in 2 of 3 at 408d672c.
+- A failing site that is paused or down for 4 s of every 5 pages no mean until that ends, and the mean is SAFE for some seconds afterwards.
+- An exporter that was down for 6 s paged a low total and a fall. So did a site that returned together with the only coordinator after 8 s, in 4 of 4 runs. Both are probably known issues.

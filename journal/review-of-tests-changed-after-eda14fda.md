@@ -96,3 +96,15 @@ Few of the fixes in eda14fda..408d672c had been seen to fail their tests. So 66 
 | 8fd7bcd3 | A log that replaces its own archive is no copy | **No test** |
 
 Each mended or added test was seen to fail with its switch on. The fixes after 408d672c were not tried in this way.
+
+## The changes after 69ff8f64
+
+A third model, which wrote none of them, read the changes through 5374bf23.
+
+| What changed | Verdict |
+|---|---|
+| `a_held_incident_hides_no_recovery_unless_a_site_was_on_maintenance` takes its record from a story, since `6300101046-dense` no longer has that case (5374bf23) | As strict, with the same assertion. It was seen to fail with the excuse `may_recover_on_leave` always given, and with it never given. The plan itself is unchanged |
+| The test of a chart before its saved points lost its mark, and demands no chart in place of a longer wait (83680f99) | As strict. It also demands a chart once they are read. It does not reach the API's 503 |
+| `pages_of` in `checks/falsehoods.py` gives only the first delivery of each id (c2f1094f) | As strict, by reading. It only chooses which page a falsehood forges, and the judges still get every delivery |
+
+cb2ddc53 only adds a test.

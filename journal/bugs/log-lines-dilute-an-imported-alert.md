@@ -20,3 +20,8 @@ Then only a lone share needed them, which left one beside a least count diluted 
 `a_share_counts_the_lines_of_its_log_that_lack_its_label` is expected to fail. It has the same kind of input as the tests above, so no default is right for both.
 
 **What is left.** Under any other value, as `100 * errors / all` or a share in only one side of an `or`, or if the log has the same labels, an unrelated log still counts. `the_lines_of_an_unrelated_log_add_to_no_total` is expected to fail.
+
+**The fix has a wrong SAFE of its own.** A tester of the fixes found it, with `import-drops-a-logs-lines-in-more-shapes`. Since 8035e89e a share's labels go into the rule's `where`, which filters all of its totals.
+So if only some lines of the alert's own log have the label, `timeouts / all > 0.05 and all > 200`, `errors / all > 0.05 and timeouts > 10` and `1 - hits / all > 0.5` are SAFE although true, and a sum of shares by two labels has no value.
+All four fire at 408d672c, or if every line has every label. None fires at ff81bee6. The fix was kept, since a label that all lines have is the commoner case, and its bug was a regression from that release.
+Skipping such an alert by name unless `--log-metric` is given has not been tried. `a_least_count_has_the_lines_of_its_log_that_lack_the_label_of_a_share` is expected to fail.

@@ -12,6 +12,7 @@ Also, once a restore was proved, any held page could be adopted, even one that t
 
 **What failed.** At first that time left out the two minutes for which a missing site puts off a key's `below` total. A tester of the fix saw such a key notify again 122 s after a lost store, with `restore-pages-a-low-key-again`.
 `a_low_key_keeps_its_page_although_a_missing_site_puts_off_its_incident_for_two_minutes` shows the mend.
+That mend (d1f81536) costs a notification. A low key that recovers as the store is lost, and fails anew 25 or 80 s later beside a missing site, keeps its old page and notifies nobody again. A tester of the fixes saw that in 2 of 2 runs, as at 408d672c. Just before the mend it notified at 125 s.
 
 **Not chosen.** Counting from the rule's first finding, as was meant. An incident would then page again whenever its site returned a few seconds after the others, or its rule was put back later. Neither does today.
 

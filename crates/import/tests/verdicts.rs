@@ -311,3 +311,18 @@ fn a_share_counts_the_lines_of_its_log_that_lack_its_label() {
         failures(&alert, &[(json!({ "cache": "hit" }), 1), (json!({}), 9)], json!({ "status": "FIRING" }));
     assert_eq!(found, [""; 0], "the other lines are left out");
 }
+
+/// See journal/bugs/log-lines-dilute-an-imported-alert.md.
+#[test]
+#[should_panic(expected = "it is SAFE without the lines that lack the label")]
+fn a_least_count_has_the_lines_of_its_log_that_lack_the_label_of_a_share() {
+    let alert =
+        alert("sum(rate(m{error='timeout'}[1m])) / sum(rate(m[1m])) > 0.05 and sum(rate(m[1m])) > 200");
+    let is = |status, good| {
+        let records = [(json!({ "error": "timeout" }), 100), (good, 400)];
+        failures(&alert, &records, json!({ "status": status })).is_empty()
+    };
+    assert!(is("FIRING", json!({ "error": "none" })));
+    assert!(!is("SAFE", json!({})), "it is SAFE without the lines that lack the label");
+    assert!(is("FIRING", json!({})));
+}

@@ -917,3 +917,30 @@ fn a_page_that_was_kept_through_maintenance_resolves_beside_a_bystanders_dead_so
     stage.run_to(130.0);
     assert_eq!(told(&stage), ["firing", "resolved"], "a bystander holds the page");
 }
+
+/// See journal/bugs/woken-site-pages-a-fall.md.
+#[test]
+#[should_panic(expected = "its restart has paged")]
+fn a_quick_restart_just_after_a_pause_pages_no_low_total() {
+    let [paused, restarted] = [false, true].map(|restarts| {
+        let mut stage = staged(&totals("below = 270")[0], [100; 3]);
+        stage.cut_off.insert((0, 0));
+        set_totals(&mut stage, [0, 100, 100]);
+        stage.run_to(45.0);
+        bring_back(&mut stage, 0);
+        stage.run(100);
+        if restarts {
+            stage.stop(0);
+            stage.run(200);
+            stage.restart_with(0, true);
+        }
+        stage.run(200);
+        let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(45.0));
+        stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: true }]);
+        stage.run_to(52.0);
+        assert!(matches!(status(&stage), Status::Firing(_)), "{restarts}");
+        told(&stage).len()
+    });
+    assert_eq!(paused, 0);
+    assert_eq!(restarted, 0, "its restart has paged");
+}
