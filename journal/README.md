@@ -104,7 +104,7 @@ Older entries use the names that the code had then:
 | [testers of ff81bee6](testers-of-ff81bee6.md) | What they tried on that release, on 93567dac and on the fixes of each, what held, and the leads that are left |
 | [fixes after 93567dac](fixes-after-93567dac.md), [their changes to tests](review-of-tests-changed-after-93567dac.md) | What was run on them, what they cost, and what went wrong |
 | [fixes after f9bd6531](fixes-after-f9bd6531.md), [their changes to tests](review-of-tests-changed-after-f9bd6531.md) | The same, with every run at 800 real sites |
-| [changes to tests after eda14fda](review-of-tests-changed-after-eda14fda.md) | Which were too loose, and what a tester's checker excused |
+| [fixes after eda14fda](fixes-after-eda14fda.md), [their changes to tests](review-of-tests-changed-after-eda14fda.md) | The same, with the latest record against the promises |
 | [first fixes after ff81bee6](first-fixes-after-ff81bee6.md), [their changes to tests](review-of-tests-changed-after-ff81bee6.md) | What was run on them, what was undone, and what is left |
 | [every promise](outside-check-of-every-promise.md), [testers](testers.md), [attacks on the edge](attacks-on-the-edge.md), [variants](variants-of-the-fixed-bugs.md) | Earlier checks from outside, and attacks on the fixes that came of them |
 | [sweeps after the fixes](sweeps-after-the-fixes.md), [their cost](cost-of-the-fixes.md) | What those fixes mended, and the traffic before and after |

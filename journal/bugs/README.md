@@ -218,6 +218,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A commoner name passes for a rename, and made-up names hide one](commoner-name-passes-for-a-rename.md)
 - [A batch that could never be taken was told to try again](compressed-batch-gets-429-for-ever.md)
 - [A clean restart of the coordinators pages a webhook again](coordinator-restart-pages-a-webhook-again.md)
+- [A site that was killed just after a source's return forgot the gap](crash-forgets-a-returned-sources-gap.md)
 - [A keyed rule is UNCERTAIN for a moment when the leader loses its direct links as a site is added](crowd-is-doubted-on-dead-links.md)
 - [Crowds on the calls that take no turns delayed statuses and pages](crowds-that-take-no-turn.md)
 - [The cure for a full etcd freed nothing](cure-for-a-full-etcd-does-not-last.md)
