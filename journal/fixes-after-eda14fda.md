@@ -33,7 +33,7 @@ The wrong guess was that a small fix is a safe one. Nearly every rule that withh
 
 ## The second batch
 
-The product's last change is cb2ddc53. Three testers of 408d672c showed 23 bugs, and by their runs ff81bee6 has nearly all of them.
+After cb2ddc53 the product changed only in [one condition](bugs/short-absence-pages-a-failing-customer-again.md). Three testers of 408d672c showed 23 bugs, and by their runs ff81bee6 has nearly all of them.
 Four testers of the fixes showed 14 more, and all but one of those were caused, widened or brought back by a fix. Three fixes were undone: [files behind a link](bugs/tail-skips-a-file-behind-a-link.md), [rare batches](bugs/strays-beside-rare-batches-blind-a-site.md) and [the keys of a site on maintenance](bugs/maintenance-parts-a-status-from-its-page.md).
 Where the old bug was the worse, the fix was kept, and the new bug is a known issue. At least two of those are worse than ff81bee6: [a page that repeats after a restore](bugs/restore-swallows-a-failure-elsewhere.md), and [a share whose divisor is NaN](bugs/one-nan-series-blinds-scrape.md).
 
@@ -62,7 +62,7 @@ A tester's rig ran on cb2ddc53: four fleets of 9 to 240 sites with 314 faults, a
 | No false page | 3,460 | **24** |
 
 21 of those are [keys beside an absent site of which the leader has no last sums](bugs/takeover-during-a-site-restart-pages-falsely.md), and one is [a surge after a lost disk](bugs/new-disk-pages-a-surge.md). Two were not traced: a mean over two windows, and a low key, each a partial finding beside absent sites.
-The rig's other 24 checks held. It does not check the connectors, `explain`, namespaces, restores, credentials or the traffic, which only the testers' own runs of 408d672c and the tests cover. So **not every promise was checked from outside on the last code**.
+The rig's other 24 checks held. It does not check the connectors, `explain`, namespaces, restores, credentials or the traffic, which only the testers' own runs of 408d672c and the tests cover. So **not every promise was checked from outside on that code**.
 
 ### Leads of its testers
 

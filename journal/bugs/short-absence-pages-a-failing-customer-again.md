@@ -21,3 +21,5 @@ The leader cannot tell that site from a bystander. So a key whose records are to
 `a_customer_with_just_enough_records_stays_paged_when_a_site_leaves_with_its_newest` shows the second cause. `a_customer_with_just_enough_records_stays_paged_through_an_absence_of_over_a_lease` is expected to fail.
 
 **Cost.** A page that ends for too few records does so only once no site has left for a lease, or its records are gone or well. A dip that lasts over a lease still makes the next crossing a new incident, as the guarantees demand.
+
+**Not for a site on maintenance.** `checks/promises.py --short` once saw the page of a key under `min_records` held for such a site, although its records did not explain that. By reading, this lease was the cause, so it now leaves those sites out. That has no test of its own, and no tester has tried it.

@@ -262,13 +262,17 @@ impl Reading<'_> {
     pub fn unknown_sites(&self) -> impl Iterator<Item = SiteId> {
         let may_fail = LazyCell::new(|| self.may_more_records_fail() && !self.has_mended_in_sight());
         let presumed = || self.absences.presume(self.key, self.sums, self.as_at_start(GapKind::Unseen));
-        let needs_records = LazyCell::new(move || {
-            self.is_forgotten() || (self.has_too_few_records() && self.lacks_only_records(&presumed()))
-        });
+        let is_short =
+            LazyCell::new(move || self.has_too_few_records() && self.lacks_only_records(&presumed()));
+        // A site on maintenance holds a page only by the records that it is known to have.
+        let needs_records =
+            move |site: SiteId| self.is_forgotten() || (!self.excused.contains(&site) && *is_short);
         let has_left =
             |it: &&Absent<'_>| self.state.incident.is_some() && it.is_missing() && !self.had_left(it);
         let is_unknown = move |it: &&Absent<'_>| match it.stand_in {
-            Some(last) => self.absences.tick < last.since + self.absences.lease_ticks && *needs_records,
+            Some(last) => {
+                self.absences.tick < last.since + self.absences.lease_ticks && needs_records(it.site)
+            }
             None => self.is_forgotten() || *may_fail,
         };
         self.absences.sites.iter().filter(has_left).filter(is_unknown).map(|it| it.site)
