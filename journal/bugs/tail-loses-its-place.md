@@ -4,7 +4,7 @@
 
 Found by a person or a test that was not recorded.
 
-**How it showed, and the tests.** They are in `site/src/tail/tests/`.
+**How it showed, and the tests.** They are in `connectors/src/tail/tests/`.
 
 | What happened | Test |
 |---|---|

@@ -22,7 +22,7 @@ Lines without times repeat, so a new log is taken for a copy by its lines only i
 
 [A log that has lost all of those lines](tail-loses-its-place.md) needed more.
 
-**The tests** are in `crates/site/src/tail/tests/mod.rs`, from `a_log_that_lost_its_end_goes_on_with_the_new_lines_however_many_came_before_the_start` to
+**The tests** are in `crates/connectors/src/tail/tests/mod.rs`, from `a_log_that_lost_its_end_goes_on_with_the_new_lines_however_many_came_before_the_start` to
 `a_new_log_whose_lines_are_like_the_old_ones_is_no_copy`.
 
 **The cost.** One more fsync for each batch, on the log's disk. The state file grows by about 11 kB for each file that is being written.

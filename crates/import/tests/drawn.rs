@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use safezone_backtest::cases::Cases;
+use safezone_connectors::scrape::{Metrics, read};
 use safezone_rules::RuleSet;
-use safezone_site::scrape::{Metrics, read};
 use serde_json::{Value, json};
 
 /// They are 10 s apart, and the alert is judged at the last.

@@ -4,6 +4,7 @@
 
 pub mod authority;
 mod client;
+pub mod files;
 pub mod http;
 pub mod link;
 mod outgoing;
@@ -15,8 +16,8 @@ mod steady;
 
 pub use client::{Client, ClientArgs, ClientError, read_within};
 pub use process::{
-    daemon_shutdown_signal, init_logging, keep_time, machine_now, now, or_restart_signal, share_fleet_time,
-    shutdown_signal,
+    boot_id, daemon_shutdown_signal, init_logging, keep_time, machine_now, now, or_restart_signal,
+    parse_label, share_fleet_time, shutdown_signal,
 };
 pub use security::{NodeClient, Permit, Scope, Security, SecurityArgs, Token};
 pub use steady::Slew;

@@ -21,6 +21,17 @@ static FLEET_OFFSET_MS: AtomicI64 = AtomicI64::new(UNKNOWN);
 static KEPT_OFFSET_MS: AtomicI64 = AtomicI64::new(UNKNOWN);
 const UNKNOWN: i64 = i64::MIN;
 
+/// Names this boot of the machine, where the system tells. The steady clock runs on within one boot.
+pub fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().to_owned())
+}
+
+/// Reads a flag such as `--label region=eu`.
+pub fn parse_label(text: &str) -> Result<(String, String), &'static str> {
+    let label = text.split_once('=').filter(|_| !text.contains(char::is_control));
+    label.map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE, on one line")
+}
+
 /// The fleet's time in a process that has called [`share_fleet_time`], and else the machine's.
 pub fn now() -> Now {
     read(&FLEET_OFFSET_MS).unwrap_or_else(|| {

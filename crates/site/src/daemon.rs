@@ -44,7 +44,7 @@ pub struct SiteArgs {
     #[arg(long = "coordinator", value_name = "HOST:PORT")]
     pub coordinators: Vec<String>,
     /// A label to join with, such as region=eu, if the coordinators have --admit-sites. Give it once for each
-    #[arg(long = "label", value_name = "NAME=VALUE", value_parser = crate::parse_label)]
+    #[arg(long = "label", value_name = "NAME=VALUE", value_parser = safezone_net::parse_label)]
     pub labels: Vec<(String, String)>,
     /// Where `safezone audit` finds this site [default: from --listen]
     #[arg(long, value_name = "URL")]

@@ -18,7 +18,6 @@ mod clock;
 mod daemon;
 mod excess;
 mod explain;
-mod files;
 mod http;
 mod inbox;
 mod intake;
@@ -33,7 +32,6 @@ mod owner;
 mod recovery;
 mod rejections;
 mod reserve_file;
-pub mod scrape;
 mod seed;
 pub mod sequencer;
 mod shared;
@@ -41,7 +39,6 @@ mod shippers;
 mod silent_keys;
 mod sources;
 mod state;
-pub mod tail;
 mod threads;
 mod uplink;
 mod varint;
@@ -49,6 +46,8 @@ pub mod window;
 mod writer;
 
 use std::sync::{Mutex, MutexGuard};
+
+use safezone_net::files;
 
 // `--cfg fuzzing` is off by default, since it makes the site's private formats public. It lets the fuzzers reach the
 // log and the checkpoint, in which they have found no failure; no other gain was measured. Turn it on only to build
@@ -60,11 +59,6 @@ pub use http::ingest::Answer;
 pub use log::RECORD_TICKS;
 #[cfg(fuzzing)]
 pub use log::{columns, format, frame};
-
-fn parse_label(text: &str) -> Result<(String, String), &'static str> {
-    let label = text.split_once('=').filter(|_| !text.contains(char::is_control));
-    label.map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE, on one line")
-}
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics while it holds a lock")

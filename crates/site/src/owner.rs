@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use crate::{files, state};
+use crate::files;
 
 const FILE: &str = "owner";
 
@@ -24,7 +24,7 @@ struct Owner {
 /// Makes a data directory this site's, unless it `has_records` and may be a copy of another's.
 pub fn claim(data: &Path, name: &str, has_records: bool) -> anyhow::Result<()> {
     let (path, dir) = (data.join(FILE), fs::metadata(data)?);
-    let own = Owner { name: name.into(), place: (state::boot_id(), dir.dev(), dir.ino()) };
+    let own = Owner { name: name.into(), place: (safezone_net::boot_id(), dir.dev(), dir.ino()) };
     let last = fs::read(&path).ok().and_then(|json| serde_json::from_slice::<Owner>(&json).ok());
     if let Some(Owner { name: last_name, place }) = last.as_ref().filter(|_| has_records) {
         ensure!(

@@ -100,7 +100,7 @@ pub struct State {
 impl State {
     /// Whether the steady clock has run on since it was saved.
     pub fn is_of_this_boot(&self) -> bool {
-        self.boot.is_some() && self.boot == boot_id()
+        self.boot.is_some() && self.boot == safezone_net::boot_id()
     }
 
     pub fn renew_log(&mut self) {
@@ -214,9 +214,4 @@ fn slot(saves: u64, state: &State) -> Vec<u8> {
     });
     slot.resize(SLOT_BYTES, 0);
     slot
-}
-
-/// Names this boot of the machine, where the system tells. The steady clock runs on within one boot.
-pub fn boot_id() -> Option<String> {
-    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().to_owned())
 }

@@ -1,6 +1,6 @@
 //! `safezone scrape`
 
-use safezone_site::scrape::{self, ScrapeArgs};
+use safezone_connectors::scrape::{self, ScrapeArgs};
 
 use crate::runtime;
 

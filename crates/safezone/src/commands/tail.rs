@@ -1,6 +1,6 @@
 //! `safezone tail`
 
-use safezone_site::tail::{self, TailArgs};
+use safezone_connectors::tail::{self, TailArgs};
 
 use crate::runtime;
 

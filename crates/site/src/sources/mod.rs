@@ -55,11 +55,6 @@ pub struct Notice {
     pub shipper: Option<String>,
 }
 
-/// This machine's name, with which a source's begins.
-pub fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
-}
-
 /// How a source is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -127,7 +122,9 @@ fn origin(name: &str) -> Option<&str> {
     let (origin, digest) = name.rsplit_once(' ')?;
     let (_, exporter) = origin.split_once(' ')?;
     let (host, port) = exporter.rsplit_once(':')?;
-    let origin = if crate::scrape::is_own(host) { origin } else { exporter };
+    let address = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
+    let is_own = host == "localhost" || address.is_ok_and(|it| it.is_loopback() || it.is_unspecified());
+    let origin = if is_own { origin } else { exporter };
     (port.parse::<u16>().is_ok() && u64::from_str_radix(digest, 16).is_ok()).then_some(origin)
 }
 

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use super::exposition::{Labels, lacking, read};
 use super::metrics::Metrics;
 use super::target;
-use crate::sources::{Notice, State};
+use crate::api::{Notice, State};
 
 /// Reads a page a second. Gives whether all was seen of each, and its records, which have their `age` in seconds.
 fn play(wanted: &str, pages: &[&str]) -> Vec<(bool, Vec<Value>)> {

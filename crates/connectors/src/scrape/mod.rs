@@ -1,7 +1,7 @@
 //! `safezone scrape`: the increases of an exporter's counters to a site, each at most once.
 //!
 //! It keeps no state. Its first scrape is only what the second is compared with, so a restart counts nothing twice, and
-//! the site has a [gap](crate::sources) for the time between.
+//! the site has a gap for the time between.
 
 mod exposition;
 mod increases;
@@ -25,9 +25,8 @@ use self::exposition::Labels;
 pub use self::exposition::{Page, read};
 pub use self::increases::Record;
 pub use self::metrics::Metrics;
-pub(crate) use self::target::is_own;
-use crate::Answer;
-use crate::sources::{MAX_NAME_BYTES, MAX_READS, Notice, State, host_name};
+use crate::api::Answer;
+use crate::api::{MAX_NAME_BYTES, MAX_READS, Notice, State, host_name};
 use crate::tail::{Batch, Delivery, FAREWELL, deliver, report_gap, retire};
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,7 +45,7 @@ pub struct ScrapeArgs {
     #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_interval)]
     pub every: u32,
     /// A label for each series, such as job=api. Give it once for each
-    #[arg(long = "label", value_name = "NAME=VALUE", value_parser = crate::parse_label)]
+    #[arg(long = "label", value_name = "NAME=VALUE", value_parser = safezone_net::parse_label)]
     pub labels: Vec<(String, String)>,
     /// Let a series keep its own value of `instance` or a --label. By default that is renamed to exported_NAME, as in Prometheus
     #[arg(long)]

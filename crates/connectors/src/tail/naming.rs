@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use safezone_net::files;
 use serde::{Deserialize, Serialize};
 
 use super::rotations::{LOWEST_PORT, Names, names_in};
-use crate::files;
 
 const COMPRESSED: [&str; 5] = [".gz", ".bz2", ".xz", ".zst", ".zstd"];
 

@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
+use safezone_net::files;
+
 use super::Chain;
-use crate::files;
 use crate::tail::breaks::time_at_end;
 use crate::tail::cursor::Cursor;
 use crate::tail::naming::{self, Naming};

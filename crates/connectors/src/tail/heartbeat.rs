@@ -11,8 +11,8 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::source::Identity;
-use crate::sources::{MAX_NAME_BYTES, Notice, State, host_name};
-use crate::state::boot_id;
+use crate::api::{MAX_NAME_BYTES, Notice, State, host_name};
+use safezone_net::boot_id;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// What the site is told, so that it waits for 5 s. A slow sync of the log must not blind it.

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::IpAddr;
 
 use super::exposition::Labels;
-use crate::state::boot_id;
+use safezone_net::boot_id;
 
 /// An exporter's `instance`. Every host has the same loopback address, so there the host's name stands for it.
 pub fn instance(host: &str, port: u16, own_name: &str) -> String {

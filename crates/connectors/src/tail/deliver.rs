@@ -5,17 +5,17 @@ use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use axum::body::Bytes;
-use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
+use bytes::Bytes;
+use reqwest::StatusCode;
+use reqwest::header::CONTENT_TYPE;
 use safezone_ingest::{Format, LogFormat, whole_records_len};
 use safezone_net::{Client, ClientError};
 use tokio::time::sleep;
 
 use super::follower::Batch;
 use super::source::Fingerprint;
-use crate::Answer;
-use crate::http::retries::{BATCH_DIGEST, BATCH_NUMBER, FIRST_ATTEMPT_AGE_MS, IDEMPOTENCY_KEY};
+use crate::api::Answer;
+use crate::api::{BATCH_DIGEST, BATCH_NUMBER, FIRST_ATTEMPT_AGE_MS, IDEMPOTENCY_KEY};
 
 const RETRY: Duration = Duration::from_millis(500);
 /// How long a shipper tries to finish its work once it is told to stop.

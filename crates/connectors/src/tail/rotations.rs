@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io, iter, thread};
 
+use safezone_net::files;
+
 use super::naming::is_usual;
 use super::source::{HEAD_BYTES, Source};
-use crate::files;
 
 /// A directory whose rotations are renamed during each listing is listed so many times, with this pause between.
 const MAX_LISTINGS: usize = 50;

@@ -6,13 +6,13 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use anyhow::Context;
-use axum::body::Bytes;
+use bytes::Bytes;
 use safezone_ingest::LogFormat;
+use safezone_net::files;
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Chain, Place};
 use super::source::Fingerprint;
-use crate::files;
 
 pub struct Batch {
     /// With `number`, what the site knows the batch by.

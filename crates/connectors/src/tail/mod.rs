@@ -23,6 +23,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use safezone_ingest::{LogFormat, Problem};
+use safezone_net::files;
 use safezone_net::{Client, ClientArgs};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -33,7 +34,7 @@ pub(crate) use self::deliver::{Delivery, FAREWELL, deliver, report_gap, retire};
 pub(crate) use self::follower::Batch;
 use self::follower::Follower;
 use self::heartbeat::Heartbeat;
-use crate::{Answer, files};
+use crate::api::Answer;
 
 const POLL: Duration = Duration::from_millis(100);
 /// A log may be unreadable for a moment of its rotation. After this long the site is told that it lacks input.
