@@ -7,6 +7,7 @@ use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
 
 use crate::duration::{TICK_MS, in_words};
+use crate::file::DEFAULT_UNSEEN_FOR_MS;
 use crate::namespace::DEFAULT_NAMESPACE;
 use crate::table_use::Column;
 use crate::{FieldKind, Presence, Rule, RuleSet};
@@ -74,6 +75,7 @@ impl RuleSet {
 
     fn settings(&self) -> BTreeMap<Subject, Settings> {
         let mut fleet = (Subject::Fleet, Settings::from([("lease".to_owned(), in_words(self.lease_ms))]));
+        fleet.1.insert("unseen_for".to_owned(), in_words(self.unseen_for_ms));
         fleet.1.insert("coordinators_apart".to_owned(), in_words(self.coordinators_apart_ms));
         fleet.1.extend(self.weight_field.clone().map(|path| ("weight_field".to_owned(), path)));
         if let Some(freshness) = &self.freshness {
@@ -134,6 +136,7 @@ fn rule_settings(rule: &Rule) -> Settings {
         ("for", delay(rule.for_ms)),
         ("keep_firing_for", delay(rule.keep_firing_for_ms)),
         ("uncertain_for", delay(rule.uncertain_for_ms)),
+        ("unseen_for", (rule.unseen_for_ms != DEFAULT_UNSEEN_FOR_MS).then(|| in_words(rule.unseen_for_ms))),
         ("resolve_on_partial", (!rule.resolve_on_partial).then(|| "false".to_owned())),
     ];
     let labels = rule.labels.iter().map(|(name, value)| (format!("labels.{name}"), value.clone()));

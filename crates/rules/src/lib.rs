@@ -57,6 +57,7 @@ pub struct RuleSet {
     source: Arc<str>,
     digest: u64,
     lease_ms: u64,
+    unseen_for_ms: u64,
     coordinators_apart_ms: u64,
     freshness: Option<Freshness>,
     weight_field: Option<String>,
@@ -126,6 +127,7 @@ impl RuleSet {
     /// Other rules and fields under the same settings.
     fn with_rules(&self, fields: Vec<Field>, rules: Vec<Rule>) -> Self {
         Self {
+            unseen_for_ms: self.unseen_for_ms,
             coordinators_apart_ms: self.coordinators_apart_ms,
             freshness: self.freshness.clone(),
             weight_field: self.weight_field.clone(),
@@ -160,6 +162,7 @@ impl RuleSet {
             digest: xxh3_64(source.as_bytes()),
             source,
             lease_ms,
+            unseen_for_ms: file::DEFAULT_UNSEEN_FOR_MS,
             coordinators_apart_ms: file::DEFAULT_COORDINATORS_APART_MS,
             freshness: None,
             weight_field: None,
@@ -187,6 +190,11 @@ impl RuleSet {
     /// How long a site may be silent.
     pub fn lease_ms(&self) -> u64 {
         self.lease_ms
+    }
+
+    /// The fleet's `unseen_for`. A rule may have [its own](Rule::unseen_for_ms).
+    pub fn unseen_for_ms(&self) -> u64 {
+        self.unseen_for_ms
     }
 
     /// The longest round trip between two coordinators, by the operator's word. It sets the beat.

@@ -8,7 +8,7 @@ use toml::Spanned;
 use toml::de::{DeString, DeTable, DeValue};
 
 use super::fields::FieldEntry;
-use super::{DEFAULT_COORDINATORS_APART_MS, DEFAULT_LEASE_MS, File, Text, from_toml};
+use super::{DEFAULT_COORDINATORS_APART_MS, DEFAULT_LEASE_MS, DEFAULT_UNSEEN_FOR_MS, File, Text, from_toml};
 use crate::error::{Mistake, Span};
 use crate::sections::{self, DEFAULT_NAMESPACE, Part, part_at};
 use crate::{Field, duration, namespace};
@@ -113,6 +113,7 @@ impl<'a> Merged<'a> {
         let (name, first) = (key.get_ref().as_ref(), self.settings.get_key_value(&key));
         let unset_ms = match name {
             "lease" => Some(DEFAULT_LEASE_MS),
+            "unseen_for" => Some(DEFAULT_UNSEEN_FOR_MS),
             "coordinators_apart" => Some(DEFAULT_COORDINATORS_APART_MS),
             _ => None,
         };

@@ -24,6 +24,7 @@ const DEFAULT_WINDOW_TICKS: u64 = 6000;
 const DEFAULT_LEASE_MS: u64 = 10_000;
 /// A shorter lease could end while a healthy site's heartbeat is on its way.
 const MIN_LEASE_MS: u64 = 1000;
+pub(crate) const DEFAULT_UNSEEN_FOR_MS: u64 = 120_000;
 pub(crate) const DEFAULT_COORDINATORS_APART_MS: u64 = 10;
 /// The longest round trip between two coordinators that the election's timers can allow for.
 pub const MAX_COORDINATORS_APART_MS: u64 = 200;
@@ -41,6 +42,7 @@ type Text = Spanned<String>;
 struct File {
     window: Option<Text>,
     lease: Option<Text>,
+    unseen_for: Option<Text>,
     coordinators_apart: Option<Text>,
     // `time_field` and `max_age` are off by default. They keep a stuck shipper's backlog from counting as new
     // traffic, where it could hide a failure. That gain was not measured. They are off because the age must suit the
@@ -65,6 +67,10 @@ impl File {
     fn window_ticks(&self) -> Result<u64, Mistake> {
         self.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks)
     }
+
+    fn unseen_for_ms(&self) -> Result<u64, Mistake> {
+        self.unseen_for.as_ref().map_or(Ok(DEFAULT_UNSEEN_FOR_MS), duration_ms)
+    }
 }
 
 /// The set of the rules in a file, or the first mistake of each part that has one.
@@ -83,15 +89,19 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
     let requirements = all(required.map(|(index, entry)| entry.requirement(source, &fields, index)))?.into();
     let window_ticks = file.window_ticks().map_err(|m| vec![m])?;
     let lease_ms = file.lease.as_ref().map_or(Ok(DEFAULT_LEASE_MS), lease_ms).map_err(|m| vec![m])?;
+    let unseen_for_ms = file.unseen_for_ms().map_err(|m| vec![m])?;
     let coordinators_apart_ms = (file.coordinators_apart.as_ref())
         .map_or(Ok(DEFAULT_COORDINATORS_APART_MS), coordinators_apart_ms)
         .map_err(|m| vec![m])?;
     let freshness = freshness::check(&file).map_err(|m| vec![m])?;
     file.weight_field.iter().try_for_each(fields::check_path).map_err(|m| vec![m])?;
 
-    let mut compiled = Rules::new(source, &fields, window_ticks, dialect).with_lease(lease_ms);
+    let mut compiled = Rules::new(source, &fields, window_ticks, dialect)
+        .with_lease(lease_ms)
+        .with_unseen_for(unseen_for_ms);
     let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
     Ok(RuleSet {
+        unseen_for_ms,
         coordinators_apart_ms,
         freshness,
         weight_field: file.weight_field.as_ref().map(|path| path.get_ref().clone()),
@@ -125,7 +135,8 @@ pub(crate) fn compile_over(
             requirements.insert(index, entry.requirement(source, &visible, index).ok()?);
         }
     }
-    let mut compiled = Rules::new(source, &visible, file.window_ticks().ok()?, Dialect::Current);
+    let mut compiled = Rules::new(source, &visible, file.window_ticks().ok()?, Dialect::Current)
+        .with_unseen_for(file.unseen_for_ms().ok()?);
     let wanted = file.rule.iter().filter(|entry| is_wanted(entry.name.get_ref()));
     wanted.map(|entry| compiled.add(entry).ok()).collect()
 }

@@ -79,6 +79,7 @@ pub(super) struct RuleEntry {
     // are expected, as in the first hour of a rule with `offset 1h` (examples/traffic.toml). No journal entry covers
     // it.
     uncertain_for: Option<Text>,
+    unseen_for: Option<Text>,
     // With `false`, an incident stays open until a cut has every site, which a large fleet may never have.
     resolve_on_partial: Option<bool>,
 }
@@ -90,6 +91,7 @@ pub(super) struct Rules<'a> {
     default_window_ticks: u64,
     dialect: Dialect,
     lease_ms: u64,
+    unseen_for_ms: u64,
     names: BTreeSet<String>,
     sums: usize,
     keyed_rules: usize,
@@ -100,6 +102,10 @@ impl<'a> Rules<'a> {
         Self { lease_ms, ..self }
     }
 
+    pub fn with_unseen_for(self, unseen_for_ms: u64) -> Self {
+        Self { unseen_for_ms, ..self }
+    }
+
     pub fn new(source: &'a str, fields: &'a [Field], default_window_ticks: u64, dialect: Dialect) -> Self {
         Self {
             source,
@@ -107,6 +113,7 @@ impl<'a> Rules<'a> {
             default_window_ticks,
             dialect,
             lease_ms: super::DEFAULT_LEASE_MS,
+            unseen_for_ms: super::DEFAULT_UNSEEN_FOR_MS,
             names: BTreeSet::new(),
             sums: 0,
             keyed_rules: 0,
@@ -180,6 +187,7 @@ impl<'a> Rules<'a> {
             for_ms: delay_ms(&entry.r#for)?,
             keep_firing_for_ms: delay_ms(&entry.keep_firing_for)?,
             uncertain_for_ms: delay_ms(&entry.uncertain_for)?,
+            unseen_for_ms: entry.unseen_for.as_ref().map_or(Ok(self.unseen_for_ms), duration_ms)?,
             resolve_on_partial: entry.resolve_on_partial.unwrap_or(true),
             recipe: Arc::new(recipe),
         };

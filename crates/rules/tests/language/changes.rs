@@ -37,6 +37,18 @@ fn a_fingerprint_changes_with_the_meaning_and_not_with_the_paging() {
 }
 
 #[test]
+fn a_rule_has_the_fleets_unseen_for_unless_it_sets_its_own() {
+    let rules = "[[rule]]\nname = 'a'\nvalue = 'count()'\nabove = 1\n\
+                 [[rule]]\nname = 'b'\nvalue = 'count()'\nabove = 1\nunseen_for = '5s'";
+    let [unset, set] =
+        ["", "unseen_for = '10m'\n"].map(|it| RuleSet::parse(&format!("{it}{rules}")).unwrap());
+    let all =
+        |set: &RuleSet| [set.unseen_for_ms(), set.rules()[0].unseen_for_ms, set.rules()[1].unseen_for_ms];
+    assert_eq!([all(&unset), all(&set)], [[120_000, 120_000, 5_000], [600_000, 600_000, 5_000]]);
+    assert_eq!(unset.rules()[0].fingerprint, set.rules()[0].fingerprint);
+}
+
+#[test]
 fn the_names_in_by_keep_their_running_order_unless_they_are_other_names() {
     let by = |lists: [&str; 3]| {
         let rules = lists.map(|list| format!("value = 'mean(x)'\nby = [{list}]"));
