@@ -28,6 +28,7 @@ mod ranges;
 mod record;
 mod rule;
 mod scope;
+mod score;
 mod served;
 mod sides;
 mod still;
@@ -54,6 +55,7 @@ pub use self::record::{
     Applied, Channel, FaultKind, FaultSpan, Maintenance, Oversized, Page, Question, Record, Refusal, Relabel,
     Restart, Sighting, Uncounted, WrongTime,
 };
+pub use self::score::{Mark, Score, score};
 pub use self::verdict::{Broken, Counts, Excuse, Promise, Severity, Verdict};
 
 /// How long a crossing or a recovery may go unreported.

@@ -219,6 +219,37 @@ pub struct Page {
     pub is_firing: bool,
 }
 
+impl Page {
+    /// The incidents that one alert's pages are about, in the order in which they paged. Each has its first page, and the
+    /// time from that until its resolution, or else `u64::MAX`. An edit of a rule's `labels` swaps one page of an incident
+    /// for another.
+    pub(super) fn incidents<'a>(pages: &[&'a Self]) -> Vec<(&'a Self, std::ops::Range<u64>)> {
+        let (mut incidents, mut open) = (Vec::<(&Self, std::ops::Range<u64>)>::new(), BTreeMap::new());
+        for batch in pages.chunk_by(|a, b| (a.at_ms, a.epoch) == (b.at_ms, b.epoch)) {
+            for page in batch {
+                let id = page.incident();
+                _ = if page.is_firing { open.insert(&page.labels, id) } else { open.remove(&page.labels) };
+                if page.is_firing
+                    && !incidents.iter().any(|(it, ms)| it.incident() == id && ms.end == u64::MAX)
+                {
+                    incidents.push((page, page.at_ms..u64::MAX));
+                }
+            }
+            for (_, ms) in
+                incidents.iter_mut().filter(|(it, _)| !open.values().any(|id| *id == it.incident()))
+            {
+                ms.end = ms.end.min(batch[0].at_ms);
+            }
+        }
+        incidents
+    }
+
+    /// The id of its incident.
+    pub(super) fn incident(&self) -> &str {
+        self.labels.get("incident").map_or("", String::as_str)
+    }
+}
+
 /// One site's leave to be away.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Maintenance {

@@ -48,8 +48,8 @@ pub use self::saved::{Failure, KnownFailure, Saved};
 pub use self::shrink::shrink;
 pub use self::sometimes::{Coverage, Reached, Sometimes};
 pub use self::work::WorkScale;
-use self::world::World;
-use crate::promises::{self, Record, Severity, Verdict};
+use self::world::{Outside, World};
+use crate::promises::{self, Record, Score, Severity, Verdict};
 
 /// What became of a run.
 #[derive(Debug)]
@@ -76,6 +76,16 @@ pub fn run(plan: &Plan) -> Outcome {
 /// The same, telling the story as it goes.
 pub fn replay(plan: &Plan, detail: Detail, out: Box<dyn Write>) -> Outcome {
     judge(World::new(plan, Some(Trace { detail, out })), |_| {})
+}
+
+/// Runs a plan, and scores its pages against the whole truth. Also gives the instant from which the plan's times count.
+pub fn score(plan: &Plan) -> (Score, u64) {
+    let mut world = World::new(plan, None);
+    world.outside.offered = Some(world.outside.record.ledger.clone());
+    world.run();
+    let Outside { mut record, offered, agenda, .. } = world.outside;
+    record.pages = Some(visits::pages(&world.clients.visits));
+    (promises::score(&record, offered.expect("it was set above")), agenda.start_ms)
 }
 
 /// Tests may falsify the record before it is judged.

@@ -130,7 +130,9 @@ impl World<'_> {
                     "operator",
                     format_args!("{key} has the row {cells:?}"),
                 );
-                self.outside.record.ledger.edit_row(rows::for_oracle(&key, &cells, asked_ms..now_ms + 1));
+                for ledger in self.outside.offered.iter_mut().chain([&mut self.outside.record.ledger]) {
+                    ledger.edit_row(rows::for_oracle(&key, &cells, asked_ms..now_ms + 1));
+                }
                 self.healed_ms = self.healed_ms.max(now_ms);
             }
             Edit::Relabel(site, labels) => {

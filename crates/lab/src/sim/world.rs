@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::ops::RangeInclusive;
 
 use safezone_protocol::store::{Fleet, Rules, Stored};
-use safezone_protocol::{TICK_MS, Tick};
+use safezone_protocol::{LogId, TICK_MS, Tick};
+use safezone_rules::Batch;
 use safezone_simnet::{Network, NetworkEvent, Node, Segment, Socket};
 
 use super::agenda::{Agenda, Clock, Trace};
@@ -21,7 +22,7 @@ use super::rows;
 use super::site::{SiteHost, SiteTimer};
 use super::sometimes::Reached;
 use super::store::{Append, Store};
-use crate::oracle::Ledger;
+use crate::oracle::{Ack, Ledger};
 use crate::promises::{FaultKind, Record};
 use crate::scenario::SiteTraffic;
 
@@ -72,6 +73,8 @@ pub struct Outside<'a> {
     pub network: Network,
     pub store: Store,
     pub record: Record,
+    /// Every batch that shippers had for the sites, if the run is to be scored.
+    pub offered: Option<Ledger>,
     pub reached: Reached,
     /// By site.
     pub deliveries: Vec<Deliveries>,
@@ -102,6 +105,11 @@ impl Outside<'_> {
     /// Sets a timer for a node's current process.
     pub fn wake(&mut self, node: Node, wait_ms: RangeInclusive<u64>, input: Input) {
         self.agenda.after(wait_ms, Event::Wake(node, self.deaths_of(node), input));
+    }
+
+    fn offer(&mut self, site: usize, tick: Tick, batch: &Batch) {
+        let ack = Ack { site, log: LogId(0), position: 0, tick };
+        self.offered.iter_mut().for_each(|offered| offered.add(ack, batch));
     }
 
     fn settle_ms(&self) -> u64 {
@@ -180,6 +188,7 @@ impl<'a> World<'a> {
             network,
             store,
             record,
+            offered: None,
             reached: Reached::default(),
             deliveries: vec![Deliveries::default(); sites],
             site_of_host,
@@ -232,7 +241,9 @@ impl<'a> World<'a> {
         }
         for (tick, site) in self.requests.arrivals().take_while(|(tick, _)| *tick < 0) {
             let batch = self.requests.batch((tick, site), plan.rules.fields());
-            self.sites[site].backdate(&mut self.outside, Tick::at(start_ms) - tick.unsigned_abs(), batch);
+            let tick = Tick::at(start_ms) - tick.unsigned_abs();
+            self.outside.offer(site, tick, &batch);
+            self.sites[site].backdate(&mut self.outside, tick, batch);
         }
         for site in 0..self.sites.len() {
             self.start(Node::Site(site));
@@ -341,6 +352,8 @@ impl<'a> World<'a> {
         );
         if self.droughts[site] > 0 {
             self.note_drought(site);
+        } else if batch.records > 0 {
+            self.outside.offer(site, Tick::at(self.outside.agenda.now_ms), &batch);
         }
         if batch.records > 0 && self.droughts[site] == 0 && !self.stopped.contains(&Node::Site(site)) {
             self.sites[site].ingest(&mut self.outside, batch);

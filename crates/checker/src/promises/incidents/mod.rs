@@ -5,7 +5,7 @@
 mod blame;
 mod owed;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -97,32 +97,16 @@ impl Incidents<'_> {
         &self.timeline.guesses
     }
 
-    /// The incidents, in the order in which they paged. An edit of a rule's `labels` swaps one page of an incident for another.
+    /// The incidents, in the order in which they paged.
     fn paged<'p>(&self, pages: &[&'p Page]) -> Vec<Paged<'p>> {
-        let (mut paged, mut open) = (Vec::<Paged>::new(), BTreeMap::new());
-        for batch in pages.chunk_by(|a, b| (a.at_ms, a.epoch) == (b.at_ms, b.epoch)) {
-            let Page { at_ms, epoch, .. } = *batch[0];
-            for page in batch {
-                let id = page.labels.get("incident").map_or("", String::as_str);
-                _ = if page.is_firing { open.insert(&page.labels, id) } else { open.remove(&page.labels) };
-                if page.is_firing && !paged.iter().any(|it| it.id == id && it.open_ms.end == u64::MAX) {
-                    let change = self.alert.sightings.iter().find(|seen| seen.status.epoch == epoch);
-                    let cut = change.and_then(|seen| seen.status.cut_tick);
-                    let likely = self.cuts_behind(at_ms);
-                    let opening = cut.map_or(likely.start, |cut| cut.min(likely.start))..likely.end;
-                    paged.push(Paged {
-                        id,
-                        open_ms: at_ms..u64::MAX,
-                        opening,
-                        cut: cut.unwrap_or(likely.end),
-                    });
-                }
-            }
-            for it in paged.iter_mut().filter(|it| !open.values().any(|id| *id == it.id)) {
-                it.open_ms.end = it.open_ms.end.min(at_ms);
-            }
-        }
-        paged
+        let paged = |(page, open_ms): (&'p Page, Range<u64>)| {
+            let change = self.alert.sightings.iter().find(|seen| seen.status.epoch == page.epoch);
+            let cut = change.and_then(|seen| seen.status.cut_tick);
+            let likely = self.cuts_behind(page.at_ms);
+            let opening = cut.map_or(likely.start, |cut| cut.min(likely.start))..likely.end;
+            Paged { id: page.incident(), open_ms, opening, cut: cut.unwrap_or(likely.end) }
+        };
+        Page::incidents(pages).into_iter().map(paged).collect()
     }
 
     /// When the change behind a page may have been stored, at the soonest.

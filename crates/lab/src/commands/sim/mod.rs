@@ -1,6 +1,7 @@
 //! `safezone-lab sim`
 
 mod saved;
+mod score;
 mod shrink;
 mod summary;
 mod sweep;
@@ -55,6 +56,10 @@ pub struct Args {
     /// With --saved, take the mark off known failures that now pass
     #[arg(long, requires = "saved")]
     unmark: bool,
+    /// With --seeds or --saved, judge no promise, and count the pages that are false, missed, late, repeated, early or stuck by
+    /// all that shippers offered. --save then keeps the plan of every seed, for another build to score
+    #[arg(long, conflicts_with_all = ["one", "mark", "unmark"])]
+    score: bool,
     #[command(flatten)]
     generator: Generator,
     /// Run what standard input asks for. A sweep starts one such process for each core
@@ -184,6 +189,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mark = args.mark.as_deref();
     if args.worker {
         return workers::serve();
+    } else if args.score {
+        return score::run(&args);
     } else if !args.saved.is_empty() {
         return saved::review(&args.saved, mark, args.unmark);
     }

@@ -191,7 +191,7 @@ mod tests {
             alert_delays_ms: vec![alert_ms],
             ..Verdict::default()
         };
-        Ok(Run { verdict, reached: Default::default(), start_ms: 0 })
+        Ok(Run { verdict, ..Run::default() })
     }
 
     #[test]

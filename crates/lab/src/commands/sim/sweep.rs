@@ -16,7 +16,7 @@ use super::summary::{Summary, describe};
 use super::workers::{Crash, Job, Workers};
 
 /// A seed that takes longer is taken to hang. The largest take well under a minute.
-const PATIENCE: Duration = Duration::from_secs(900);
+pub const PATIENCE: Duration = Duration::from_secs(900);
 
 /// Runs the seeds on all cores, names each that fails as it does, and ends with a summary.
 pub fn run(

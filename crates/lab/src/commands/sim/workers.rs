@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::Context;
-use safezone_lab::promises::Verdict;
+use safezone_lab::promises::{Score, Verdict};
 use safezone_lab::sim::{self, Outcome, Reached, Saved};
 use serde::{Deserialize, Serialize};
 
@@ -20,19 +20,27 @@ pub enum Job {
     Seed(u64, Generator),
     /// The text of a saved plan.
     Plan(String),
+    /// The same, to be scored and not judged.
+    Score(String),
 }
 
 /// What is kept of a run that came to its end.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Run {
     pub verdict: Verdict,
+    pub score: Score,
     pub reached: Reached,
     pub start_ms: u64,
 }
 
 impl From<Outcome> for Run {
     fn from(outcome: Outcome) -> Self {
-        Self { verdict: outcome.verdict, reached: outcome.reached, start_ms: outcome.start_ms }
+        Self {
+            verdict: outcome.verdict,
+            reached: outcome.reached,
+            start_ms: outcome.start_ms,
+            ..Self::default()
+        }
     }
 }
 
@@ -112,12 +120,16 @@ pub fn serve() -> anyhow::Result<()> {
         std::process::exit(1);
     }));
     for line in io::stdin().lines() {
-        let plan = match serde_json::from_str(&line?)? {
-            Job::Seed(seed, generator) => generator.draw(seed),
-            Job::Plan(text) => Saved::parse(&text).map(|saved| saved.plan),
+        let run = match serde_json::from_str(&line?)? {
+            Job::Seed(seed, generator) => generator.draw(seed).map(|plan| sim::run(&plan).into()),
+            Job::Plan(text) => Saved::parse(&text).map(|saved| sim::run(&saved.plan).into()),
+            Job::Score(text) => Saved::parse(&text).map(|saved| {
+                let (score, start_ms) = sim::score(&saved.plan);
+                Run { score, start_ms, ..Run::default() }
+            }),
         };
         let invalid = |error| Crash { place: "invalid".into(), message: format!("{error:#}") };
-        answer(&plan.map(|plan| sim::run(&plan).into()).map_err(invalid))?;
+        answer(&run.map_err(invalid))?;
     }
     Ok(())
 }

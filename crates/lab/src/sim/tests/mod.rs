@@ -10,6 +10,7 @@ mod parted;
 mod planted;
 mod rolling;
 mod saved;
+mod score;
 mod shrinking;
 mod sites;
 mod still;

@@ -9,7 +9,7 @@ use crate::promises::Promise;
 use crate::promises::Severity::{Late, Wrong};
 
 /// It does nothing but make the run last until this second.
-fn end_at(second: u64) -> Episode {
+pub(super) fn end_at(second: u64) -> Episode {
     episode(1000 * second, 1, Fault::Drought(Vec::new()))
 }
 
