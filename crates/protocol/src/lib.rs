@@ -11,6 +11,7 @@ pub mod coordinator;
 mod election;
 mod event;
 mod gaps;
+mod generation;
 mod group_slots;
 mod group_sums;
 mod ids;
@@ -47,6 +48,7 @@ mod workers;
 pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
 pub use gaps::{Caveat, Gap, GapKind, Gaps, Uncovered};
+pub use generation::{FleetId, Generation, Origin, Review};
 pub use group_slots::GroupSlots;
 pub use group_sums::{
     Dictionary, GroupKeys, GroupSums, Integers, KeyBits, KeyFilter, PagedIntegers, Reserve, Row,

@@ -11,7 +11,7 @@ use std::ops::Range;
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, SiteId, Tick};
+use crate::{Epoch, Generation, SiteId, Tick};
 
 /// A store lists this many editions. A site that has missed more edits than that is taken to be behind, and not ahead.
 const EDITIONS_MAX: usize = 256;
@@ -81,6 +81,8 @@ impl FleetLoss {
 /// The editions that a store knows of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Lineage {
+    /// The generation that the store is in.
+    pub generation: Generation,
     /// The last is the one in force. A store that has had no edit lists none.
     pub editions: Vec<Edition>,
     /// Any edition from before this tick counts as known.

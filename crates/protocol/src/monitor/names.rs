@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use safezone_rules::{GroupBy, GroupKey, Rule};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::generation::scope_digest;
 use crate::store::{OfGroup, StateRow};
 use crate::{AlertId, Group};
 
@@ -30,8 +30,7 @@ impl Names {
 
     /// Names its rule and region in the store.
     pub fn digest(&self) -> u64 {
-        let texts = self.labels.0.iter().flat_map(|(name, value)| [name, value]).chain([&self.rule.name]);
-        texts.fold(0, |digest, text| xxh3_64_with_seed(text.as_bytes(), digest))
+        scope_digest(&self.rule.name, self.labels.0.iter())
     }
 
     /// Whether an alert is one of these.

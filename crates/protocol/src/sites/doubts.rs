@@ -22,6 +22,8 @@ pub(crate) struct Doubts {
     pub fleet_loss: FleetLoss,
     /// Whether they may have changed a table.
     pub may_lack_rows: bool,
+    /// Whether more than one site's word says that the store lacks an edit.
+    pub is_loss_believed: bool,
     pub(super) duplicate: Option<SiteId>,
     /// The latest loss of input.
     pub(super) loss: Option<(Tick, SiteId)>,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Row, StateRow};
 use safezone_protocol::{
-    AlertId, Caveat, Change, Crowding, Cut, Decision, Edition, Epoch, Group, Incident, Lineage, LogId, Phase,
-    Reason, ScopeStatus, SiteId, Status, Term, Tick, Unseen,
+    AlertId, Caveat, Change, Crowding, Cut, Decision, Epoch, Group, Incident, LogId, Phase, Reason,
+    ScopeStatus, SiteId, Status, Term, Tick, Unseen,
 };
 use safezone_rules::table::Shard;
 use safezone_zones::Undefined;
@@ -361,67 +361,6 @@ impl From<schema::Fleet> for Fleet {
     }
 }
 
-impl From<&Lineage> for schema::Lineage {
-    fn from(
-        Lineage {
-            editions,
-            known_before,
-            lost,
-            maintenance,
-            has_unknown_past,
-            skipped,
-            watermarks,
-            waits_through,
-        }: &Lineage,
-    ) -> Self {
-        let epochs = skipped.iter().map(|it| schema::Epochs { from: it.start.0, until: it.end.0 });
-        let edition = |it: &Edition| schema::Edition {
-            since_tick: it.since.0,
-            digest: it.digest,
-            members: it.members,
-            labels: it.labels,
-        };
-        Self {
-            editions: editions.iter().map(edition).collect(),
-            known_before_tick: known_before.0,
-            lost: lost.map(|(_, lost)| edition(&lost)),
-            lost_site: lost.map_or(0, |(site, _)| site.0),
-            has_unknown_past: *has_unknown_past,
-            maintenance_from_tick: maintenance.start.0,
-            maintenance_until_tick: maintenance.end.0,
-            skipped_epochs: epochs.collect(),
-            recalled: Vec::new(),
-            watermarks: watermarks.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
-            waits_through: waits_through.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
-        }
-    }
-}
-
-impl From<schema::Lineage> for Lineage {
-    fn from(stored: schema::Lineage) -> Self {
-        let edition = |it: schema::Edition| Edition {
-            since: Tick(it.since_tick),
-            digest: it.digest,
-            members: it.members,
-            labels: it.labels,
-        };
-        Self {
-            editions: stored.editions.into_iter().map(edition).collect(),
-            known_before: Tick(stored.known_before_tick),
-            lost: stored.lost.map(|lost| (SiteId(stored.lost_site), edition(lost))),
-            maintenance: Tick(stored.maintenance_from_tick)..Tick(stored.maintenance_until_tick),
-            has_unknown_past: stored.has_unknown_past || !stored.recalled.is_empty(),
-            watermarks: stored.watermarks.into_iter().map(|(scope, tick)| (scope, Tick(tick))).collect(),
-            waits_through: stored
-                .waits_through
-                .into_iter()
-                .map(|(scope, tick)| (scope, Tick(tick)))
-                .collect(),
-            skipped: stored.skipped_epochs.iter().map(|it| Epoch(it.from)..Epoch(it.until)).collect(),
-        }
-    }
-}
-
 impl From<&BTreeMap<SiteId, HighWaterMark>> for schema::HighWaterMarks {
     fn from(marks: &BTreeMap<SiteId, HighWaterMark>) -> Self {
         let mark = |(site, mark): (&SiteId, &HighWaterMark)| schema::HighWaterMark {
@@ -539,17 +478,5 @@ impl From<schema::Edit> for Edit {
             changed_nothing,
             answer,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn skipped_epochs_are_read_as_they_were_written() {
-        let lineage =
-            Lineage { skipped: vec![Epoch(3)..Epoch(7), Epoch(9)..Epoch(20)], ..Lineage::default() };
-        assert_eq!(Lineage::from(schema::Lineage::from(&lineage)), lineage);
     }
 }

@@ -11,6 +11,7 @@ mod draft;
 mod epochs;
 mod format_1;
 mod inputs;
+mod lineage;
 mod published;
 mod schema;
 mod stamp;

@@ -111,6 +111,8 @@ pub struct Lineage {
     pub watermarks: std::collections::BTreeMap<u64, u64>,
     #[prost(btree_map = "fixed64, uint64", tag = "13")]
     pub waits_through: std::collections::BTreeMap<u64, u64>,
+    #[prost(message, optional, tag = "60")]
+    pub generation: Option<super::lineage::StoredGeneration>,
 }
 
 #[derive(Clone, PartialEq, Message)]

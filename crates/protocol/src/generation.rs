@@ -1,0 +1,91 @@
+//! A store's life between two restores.
+//!
+//! A backup says what was firing when it was taken, and nothing of what has happened since. So a restore brings back the
+//! configuration and the history, and begins a *generation*, in which every alert is judged afresh. Whatever is across pages
+//! once more. A generation begins with a claim, so it never changes within a term.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Epoch;
+
+/// Tells one fleet's pages from another's. It outlasts restores and lost stores, since sites and coordinators remember it.
+/// It is 0 until a store's first claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FleetId(pub u64);
+
+impl fmt::Display for FleetId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for FleetId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// How a generation came about.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Origin {
+    /// The store was empty, and nobody is known to remember an earlier one.
+    #[default]
+    Seed,
+    /// The store was restored or lost.
+    Restore,
+    /// An operator has made a copy of a store into another fleet.
+    Fork,
+}
+
+/// How far the alerts have been judged afresh since a restore.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Review {
+    /// Every alert has been, or an operator has confirmed the store.
+    #[default]
+    Done,
+    /// The rules and regions with these [digests](scope_digest) have been judged with all of their sites, for at least their
+    /// `keep_firing_for`. Each alert of theirs that is not calm has a state in the store.
+    Pending(BTreeSet<u64>),
+}
+
+/// The generation that a store is in.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Generation {
+    /// The fleet's id.
+    pub fleet: FleetId,
+    /// Its number. Every change with a lower epoch is of an earlier generation. It is 0 for a store that is older than generations.
+    pub began: Epoch,
+    /// How it came about.
+    pub origin: Origin,
+    /// How far its alerts have been judged.
+    pub review: Review,
+}
+
+impl Generation {
+    /// Whether the fleet has had an earlier one, whose pages may still be open.
+    pub fn is_restore(&self) -> bool {
+        self.origin == Origin::Restore
+    }
+
+    /// Whether the alerts of the rule and region with this digest have been judged since any restore.
+    pub(crate) fn has_judged(&self, scope: u64) -> bool {
+        match &self.review {
+            Review::Done => true,
+            Review::Pending(judged) => judged.contains(&scope),
+        }
+    }
+}
+
+/// Names a rule in the store, together with the labels in its `by` that some of its sites have in common.
+pub(crate) fn scope_digest<'a>(rule: &'a String, labels: impl Iterator<Item = &'a (String, String)>) -> u64 {
+    let texts = labels.flat_map(|(name, value)| [name, value]).chain([rule]);
+    texts.fold(0, |digest, text| xxh3_64_with_seed(text.as_bytes(), digest))
+}

@@ -1,0 +1,135 @@
+//! A store's lineage and its generation, to and from their messages.
+
+use prost::Message;
+use safezone_protocol::{Edition, Epoch, FleetId, Generation, Lineage, Origin, Review, SiteId, Tick};
+
+use super::schema;
+
+#[derive(Clone, PartialEq, Message)]
+pub struct StoredGeneration {
+    #[prost(fixed64, tag = "1")]
+    fleet_id: u64,
+    #[prost(uint64, tag = "2")]
+    began_epoch: u64,
+    #[prost(bool, tag = "3")]
+    is_restore: bool,
+    #[prost(bool, tag = "4")]
+    is_fork: bool,
+    #[prost(bool, tag = "5")]
+    is_under_review: bool,
+    #[prost(fixed64, repeated, tag = "6")]
+    judged: Vec<u64>,
+}
+
+impl From<&Generation> for StoredGeneration {
+    fn from(Generation { fleet, began, origin, review }: &Generation) -> Self {
+        let judged = match review {
+            Review::Done => None,
+            Review::Pending(judged) => Some(judged),
+        };
+        Self {
+            fleet_id: fleet.0,
+            began_epoch: began.0,
+            is_restore: *origin == Origin::Restore,
+            is_fork: *origin == Origin::Fork,
+            is_under_review: judged.is_some(),
+            judged: judged.into_iter().flatten().copied().collect(),
+        }
+    }
+}
+
+impl From<StoredGeneration> for Generation {
+    fn from(stored: StoredGeneration) -> Self {
+        let origin = match (stored.is_restore, stored.is_fork) {
+            (true, _) => Origin::Restore,
+            (false, true) => Origin::Fork,
+            (false, false) => Origin::Seed,
+        };
+        let review = if stored.is_under_review {
+            Review::Pending(stored.judged.into_iter().collect())
+        } else {
+            Review::Done
+        };
+        Self { fleet: FleetId(stored.fleet_id), began: Epoch(stored.began_epoch), origin, review }
+    }
+}
+
+impl From<&Lineage> for schema::Lineage {
+    fn from(
+        Lineage {
+            generation,
+            editions,
+            known_before,
+            lost,
+            maintenance,
+            has_unknown_past,
+            skipped,
+            watermarks,
+            waits_through,
+        }: &Lineage,
+    ) -> Self {
+        let epochs = skipped.iter().map(|it| schema::Epochs { from: it.start.0, until: it.end.0 });
+        let edition = |it: &Edition| schema::Edition {
+            since_tick: it.since.0,
+            digest: it.digest,
+            members: it.members,
+            labels: it.labels,
+        };
+        Self {
+            generation: Some(generation.into()),
+            editions: editions.iter().map(edition).collect(),
+            known_before_tick: known_before.0,
+            lost: lost.map(|(_, lost)| edition(&lost)),
+            lost_site: lost.map_or(0, |(site, _)| site.0),
+            has_unknown_past: *has_unknown_past,
+            maintenance_from_tick: maintenance.start.0,
+            maintenance_until_tick: maintenance.end.0,
+            skipped_epochs: epochs.collect(),
+            recalled: Vec::new(),
+            watermarks: watermarks.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
+            waits_through: waits_through.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
+        }
+    }
+}
+
+impl From<schema::Lineage> for Lineage {
+    fn from(stored: schema::Lineage) -> Self {
+        let edition = |it: schema::Edition| Edition {
+            since: Tick(it.since_tick),
+            digest: it.digest,
+            members: it.members,
+            labels: it.labels,
+        };
+        Self {
+            generation: stored.generation.map(Into::into).unwrap_or_default(),
+            editions: stored.editions.into_iter().map(edition).collect(),
+            known_before: Tick(stored.known_before_tick),
+            lost: stored.lost.map(|lost| (SiteId(stored.lost_site), edition(lost))),
+            maintenance: Tick(stored.maintenance_from_tick)..Tick(stored.maintenance_until_tick),
+            has_unknown_past: stored.has_unknown_past || !stored.recalled.is_empty(),
+            watermarks: stored.watermarks.into_iter().map(|(scope, tick)| (scope, Tick(tick))).collect(),
+            waits_through: stored
+                .waits_through
+                .into_iter()
+                .map(|(scope, tick)| (scope, Tick(tick)))
+                .collect(),
+            skipped: stored.skipped_epochs.iter().map(|it| Epoch(it.from)..Epoch(it.until)).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lineage_comes_back_as_it_was_stored() {
+        let reviews = [Review::Done, Review::Pending([].into()), Review::Pending([3, 5].into())];
+        for (origin, review) in [Origin::Seed, Origin::Restore, Origin::Fork].into_iter().zip(reviews) {
+            let generation = Generation { fleet: FleetId(7), began: Epoch(20), origin, review };
+            let skipped = vec![Epoch(3)..Epoch(7), Epoch(9)..Epoch(20)];
+            let lineage = Lineage { generation, skipped, ..Lineage::default() };
+            assert_eq!(Lineage::from(schema::Lineage::from(&lineage)), lineage);
+        }
+    }
+}
