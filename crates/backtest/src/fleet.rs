@@ -120,8 +120,8 @@ impl Source<'_> {
 
     fn push(&self, tick: u64, site: usize, input: &Input, window: &mut Window) {
         let span = Span { first: tick + 1, last: tick + 1 };
-        if let Some(batches) = self.trace.batches(tick, site) {
-            return batches.iter().for_each(|pane| window.push_pane(Tick(tick), span, pane));
+        if let Some(batch) = self.trace.batch(tick, site) {
+            return batch.into_iter().for_each(|pane| window.push_pane(Tick(tick), span, pane));
         }
         window.push(Tick(tick), span, &input.pane);
         for (&rule, table) in self.keyed.iter().zip(&input.tables).filter(|(_, table)| !table.keys.is_empty())

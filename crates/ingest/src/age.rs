@@ -1,4 +1,4 @@
-//! When each of a body's records was written, and which of them are too old to count.
+//! When each of a body's records was written, and which of them are older than a written limit.
 
 use jiff::tz::TimeZone;
 use safezone_rules::Batch;
@@ -65,20 +65,15 @@ impl Decoded {
     /// Takes every record out of the batch, and counts it as late.
     pub fn drop_all_as_late(&mut self) {
         self.flaws.late += self.batch.records;
+        self.times = Times::default();
         self.batch.retain(&vec![false; self.batch.records]);
     }
 
-    /// Fills in [`Batch::ages`] for the records that are older than `on_time_ms` by both clocks.
-    pub fn note_ages(&mut self, clocks_unix_ms: [i64; 2], on_time_ms: u64, tick_ms: u64) {
-        let (now_unix_ms, zone) = (clocks_unix_ms[0].min(clocks_unix_ms[1]), TimeZone::system());
-        for record in 0..self.times.times.len() {
-            let unix_ms = self.times.unix_ms(record, &zone, now_unix_ms);
-            let age_ms = unix_ms.and_then(|ms| u64::try_from(now_unix_ms.saturating_sub(ms)).ok());
-            if let Some(age_ms) = age_ms.filter(|&age_ms| age_ms > on_time_ms) {
-                self.batch.ages.resize(self.batch.records, 0);
-                self.batch.ages[record] = age_ms.div_ceil(tick_ms).try_into().unwrap_or(u32::MAX);
-            }
-        }
+    /// How old the newest record is, if any has a time. Its writer may share either of two clocks, so the lesser age counts.
+    pub fn least_age_ms(&self, clocks_unix_ms: [i64; 2]) -> Option<u64> {
+        let now_unix_ms = clocks_unix_ms[0].min(clocks_unix_ms[1]);
+        let newest_unix_ms = self.times_unix_ms(now_unix_ms).flatten().max()?;
+        Some(now_unix_ms.saturating_sub(newest_unix_ms).try_into().unwrap_or(0))
     }
 
     /// Takes the records that are older than `max_age_ms` out of the batch, and counts them as late. A record whose time
@@ -86,7 +81,7 @@ impl Decoded {
     ///
     /// Its writer may share either of two clocks, so a record is late only if it is late by both.
     pub fn drop_late(&mut self, clocks_unix_ms: [i64; 2], max_age_ms: u64) {
-        let (times, zone) = (std::mem::take(&mut self.times), TimeZone::system());
+        let (times, zone) = (&self.times, TimeZone::system());
         // The error of a late record says what is wrong with its time, unless that is only old or is already noted.
         let check = |record: usize, now_unix_ms: i64| match (
             times.time(record),
@@ -114,6 +109,7 @@ impl Decoded {
         let late = is_kept.iter().filter(|&&is_kept| !is_kept).count();
         if late > 0 {
             self.batch.retain(&is_kept);
+            self.times.retain(&is_kept);
             self.flaws.late += late;
         }
     }

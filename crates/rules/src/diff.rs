@@ -80,7 +80,7 @@ impl RuleSet {
         fleet.1.extend(self.weight_field.clone().map(|path| ("weight_field".to_owned(), path)));
         if let Some(freshness) = &self.freshness {
             fleet.1.insert("time_field".to_owned(), freshness.time_field.clone());
-            fleet.1.insert("max_age".to_owned(), in_words(freshness.max_age_ms));
+            fleet.1.extend(freshness.max_age_ms.map(|ms| ("max_age".to_owned(), in_words(ms))));
             if let Some(duration) = &freshness.duration_field {
                 fleet.1.insert("duration_field".to_owned(), duration.path.clone());
                 fleet.1.insert("duration_unit".to_owned(), duration.unit.clone());

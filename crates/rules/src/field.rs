@@ -117,9 +117,6 @@ pub struct Batch {
     pub dictionaries: Vec<Dictionary>,
     /// How many records each one counts as. It is empty if each counts as one.
     pub weights: Vec<u32>,
-    /// How many ticks old each was when it came, or 0 if it came on time. It is empty if all did.
-    /// Adding a batch up takes no notice of this: see [`Rule::max_age_ticks`](crate::Rule::max_age_ticks).
-    pub ages: Vec<u32>,
 }
 
 impl Batch {
@@ -140,18 +137,7 @@ impl Batch {
     pub fn retain(&mut self, is_kept: &[bool]) {
         self.columns.iter_mut().for_each(|column| Self::retain_in(column, is_kept));
         Self::retain_in(&mut self.weights, is_kept);
-        Self::retain_in(&mut self.ages, is_kept);
         self.records = is_kept.iter().filter(|&&is_kept| is_kept).count();
-    }
-
-    /// The records whose age `is_wanted`.
-    pub fn with_ages(&self, is_wanted: impl Fn(u64) -> bool) -> std::borrow::Cow<'_, Self> {
-        let mut batch = std::borrow::Cow::Borrowed(self);
-        if !is_wanted(0) || self.ages.iter().any(|&age| !is_wanted(age.into())) {
-            let age = |record| self.ages.get(record).map_or(0, |&age: &u32| age.into());
-            batch.to_mut().retain(&Vec::from_iter((0..self.records).map(age).map(is_wanted)));
-        }
-        batch
     }
 
     /// The same for a list that has an item for each record, or none at all.

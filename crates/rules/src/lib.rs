@@ -203,6 +203,11 @@ impl RuleSet {
     }
 
     /// How old a record may be, if the file says.
+    pub fn max_age_ms(&self) -> Option<u64> {
+        self.freshness.as_ref()?.max_age_ms
+    }
+
+    /// Where a record has its time, if the file says.
     pub fn freshness(&self) -> Option<&Freshness> {
         self.freshness.as_ref()
     }

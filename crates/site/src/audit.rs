@@ -276,7 +276,8 @@ impl Witness {
                 Caveat::LacksField(field) => format!("its log lacks the field `{field}` in that window"),
                 Caveat::LostInput => "its log is damaged in that window".into(),
                 Caveat::LateRecords => {
-                    "that window has an edit, and records that were too old for some rules".into()
+                    "an earlier release left some of that window's records out of some rules for their age"
+                        .into()
                 }
                 _ => "its log no longer reaches back that far; see --audit-retention".into(),
             }));

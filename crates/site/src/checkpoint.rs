@@ -18,12 +18,13 @@ use serde::{Deserialize, Serialize};
 use crate::files;
 use crate::keys::PackedKeys;
 use crate::log::{Place, RECORD_TICKS};
-use crate::window::{Format2Window, SavedWindow, Window};
+use crate::window::{Format2Window, Format3Window, SavedWindow, Window};
 
 pub const FILE: &str = "checkpoint";
 /// A mark and the format's version. Change the version with any type that [`Body`] holds, unless the
 /// change only appends a field that the file may lack.
-const MAGIC: &[u8] = b"\xf5SZC\x03";
+const MAGIC: &[u8] = b"\xf5SZC\x04";
+const FORMAT_3_MAGIC: &[u8] = b"\xf5SZC\x03";
 const FORMAT_2_MAGIC: &[u8] = b"\xf5SZC\x02";
 /// The file is synced as it grows, so that the log's next fsync never queues behind all of it.
 const SYNC_BYTES: usize = 4 << 20;
@@ -104,6 +105,9 @@ impl Checkpoint {
         ensure!(crc32fast::hash(content) == u32::from_le_bytes(*crc), "it is damaged");
         if let Some(body) = content.strip_prefix(FORMAT_2_MAGIC) {
             return Self::decode_body(body, known, |window: Format2Window| window.migrate(known));
+        }
+        if let Some(body) = content.strip_prefix(FORMAT_3_MAGIC) {
+            return Self::decode_body(body, known, |window: Format3Window| Some(window.into()));
         }
         let body = content.strip_prefix(MAGIC).context("another release wrote it in another format")?;
         Self::decode_body(body, known, Some)

@@ -19,6 +19,10 @@ pub struct Submission {
     pub digest: Option<u64>,
     /// When an earlier attempt may have reached the site, if the shipper says.
     pub first_sent: Option<Tick>,
+    /// Its own time, by the steady clock, unless it goes by its arrival. The fleet's time may be put right before it is stamped.
+    pub time_steady_ms: Option<i64>,
+    /// How many ticks before its stamp it is dated. The writer sets this.
+    pub age_ticks: u32,
     /// The rules that `columns` and `pane` were made for.
     pub rules: Arc<RuleSet>,
     pub accepted: u32,

@@ -234,7 +234,7 @@ impl Intake {
 
 /// The greatest age at which a record whose age is checked counts for a rule with this [`Rule::max_age_ticks`].
 fn counted_age_ticks(rules: &RuleSet, max_age_ticks: u64) -> u64 {
-    rules.freshness().map_or(max_age_ticks.max(rules.lease_ms() / TICK_MS), |it| it.max_age_ms / TICK_MS)
+    rules.max_age_ms().map_or(max_age_ticks.max(rules.lease_ms() / TICK_MS), |ms| ms / TICK_MS)
 }
 
 fn counts(metrics: &Metrics) -> Counts {

@@ -22,6 +22,8 @@ const REPLACED_SLACK: usize = 1024;
 
 /// Set in a packed count of accepted records when the batch's digest follows its receipt.
 const HAS_DIGEST: u64 = 1 << 32;
+/// The same for its age, which comes last.
+const HAS_AGE: u64 = 1 << 33;
 
 /// A 96-bit hash of a stream's name, and then a batch's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,6 +62,8 @@ pub struct FlawCounts {
 pub struct Receipt {
     pub accepted: u32,
     pub flaws: FlawCounts,
+    /// How many ticks before `tick` it is dated.
+    pub age_ticks: u32,
     pub tick: Tick,
     pub position: u64,
 }
@@ -77,7 +81,7 @@ pub enum Seen {
     Overtaken,
 }
 
-/// The keys of durable batches, at 48 bytes each and 5 for the index.
+/// The keys of durable batches, at 56 bytes each and 5 for the index.
 #[derive(Debug, Default)]
 pub struct Keys {
     /// In the order of the log.
@@ -90,7 +94,7 @@ pub struct Keys {
 }
 
 /// Keys as a checkpoint holds them, in half the room. Each is followed by its receipt as varints, with the tick
-/// and the position less those of the key before, and then by any digest.
+/// and the position less those of the key before, and then by any digest and any age.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct PackedKeys(Bytes);
 
@@ -106,8 +110,10 @@ impl PackedKeys {
             let mut count = || u32::try_from(varint::take(&mut bytes)?).ok();
             let flaws = FlawCounts { rejected: count()?, late: count()?, unreadable: count()? };
             let digest = if accepted & HAS_DIGEST == 0 { None } else { Some(varint::take(&mut bytes)?) };
-            let accepted = (accepted & !HAS_DIGEST).try_into().ok()?;
-            Some((key, Receipt { accepted, flaws, tick, position }, digest))
+            let age_ticks =
+                if accepted & HAS_AGE == 0 { 0 } else { varint::take(&mut bytes)?.try_into().ok()? };
+            let accepted = (accepted & !(HAS_DIGEST | HAS_AGE)).try_into().ok()?;
+            Some((key, Receipt { accepted, flaws, age_ticks, tick, position }, digest))
         })
     }
 }
@@ -116,11 +122,13 @@ impl FromIterator<(Key, Receipt, Option<u64>)> for PackedKeys {
     /// They must come in the order of the log.
     fn from_iter<T: IntoIterator<Item = (Key, Receipt, Option<u64>)>>(entries: T) -> Self {
         let (mut bytes, mut before) = (Vec::new(), (Tick(0), 0));
-        for (key, Receipt { accepted, flaws, tick, position }, digest) in entries {
+        for (key, Receipt { accepted, flaws, age_ticks, tick, position }, digest) in entries {
             bytes.extend_from_slice(&key.0);
             let mut counts = [accepted, flaws.rejected, flaws.late, flaws.unreadable].map(u64::from);
-            counts[0] |= digest.map_or(0, |_| HAS_DIGEST);
-            for number in [tick.since(before.0), position - before.1].into_iter().chain(counts).chain(digest)
+            let age = (age_ticks > 0).then_some(age_ticks.into());
+            counts[0] |= digest.map_or(0, |_| HAS_DIGEST) | age.map_or(0, |_| HAS_AGE);
+            for number in
+                [tick.since(before.0), position - before.1].into_iter().chain(counts).chain(digest).chain(age)
             {
                 varint::put(&mut bytes, number);
             }
@@ -216,14 +224,23 @@ mod tests {
     use super::*;
 
     fn receipt(n: u64) -> Receipt {
-        Receipt { accepted: 1, flaws: FlawCounts::default(), tick: Tick(n), position: n }
+        Receipt { accepted: 1, flaws: FlawCounts::default(), age_ticks: 0, tick: Tick(n), position: n }
     }
 
     #[test]
     fn packed_keys_give_the_same_answers() {
         let entries = [(7, 1), (7, 2), (1 << 40, 900), (1 << 40, 901)].map(|(tick, position): (u64, u64)| {
             let flaws = FlawCounts { rejected: 1, late: 200, unreadable: u32::MAX };
-            (Key::of(&position.to_le_bytes()), Receipt { accepted: 1500, flaws, tick: Tick(tick), position })
+            (
+                Key::of(&position.to_le_bytes()),
+                Receipt {
+                    accepted: 1500,
+                    flaws,
+                    age_ticks: 300 * u32::from(position % 2 == 0),
+                    tick: Tick(tick),
+                    position,
+                },
+            )
         });
         let mut keys = Keys::default();
         entries.into_iter().for_each(|(key, receipt)| keys.insert(key, receipt));

@@ -31,8 +31,8 @@ pub struct Logs {
     keys: Vec<Keys>,
     /// The keyed sums of the ticks that were last read, by tick, site and rule.
     rows: HashMap<(u64, usize, usize), Rows>,
-    /// The batches of those ticks, by tick and site.
-    batches: HashMap<(u64, usize), Vec<Pane>>,
+    /// All the sums of those ticks that have records, by tick and site.
+    panes: HashMap<(u64, usize), Pane>,
 }
 
 /// Numbers keys in the order in which they are met.
@@ -82,7 +82,7 @@ impl Logs {
             first,
             keys: vec![Keys::default(); rules.rules().len()],
             rows: HashMap::new(),
-            batches: HashMap::new(),
+            panes: HashMap::new(),
             paths: paths.into(),
             layout: layout.clone(),
             logs,
@@ -125,9 +125,11 @@ impl Trace for Logs {
         };
         let sites: Vec<_> = self.logs.par_iter_mut().map(read).collect::<Result<_>>()?;
         self.rows.clear();
-        self.batches.clear();
+        self.panes.clear();
         for (site, (own, rows, batches)) in sites.into_iter().enumerate() {
-            batches.into_iter().for_each(|(tick, it)| self.batches.entry((tick, site)).or_default().push(it));
+            for (tick, pane) in batches {
+                self.panes.entry((tick, site)).and_modify(|known| known.add(&pane)).or_insert(pane);
+            }
             panes[site * own.len()..][..own.len()].copy_from_slice(&own);
             for (tick, rule, key, sums) in rows {
                 let number = self.keys[rule].number(key);
@@ -145,8 +147,8 @@ impl Trace for Logs {
         Ok(self.rows.get(&(tick, site, rule)).cloned().unwrap_or_default())
     }
 
-    fn batches(&self, tick: u64, site: usize) -> Option<&[Pane]> {
-        Some(self.batches.get(&(tick, site)).map_or(&[], Vec::as_slice))
+    fn batch(&self, tick: u64, site: usize) -> Option<Option<&Pane>> {
+        Some(self.panes.get(&(tick, site)))
     }
 
     fn origin(&self) -> Option<Tick> {

@@ -103,9 +103,9 @@ pub trait Trace: Send + Sync {
         )
     }
 
-    /// The batches of one site in one of the ticks that were last read, as a site would hand them to its window. Unlike
-    /// the sums, they show the records that lack a field or are late. `None` if the trace has only sums.
-    fn batches(&self, _tick: u64, _site: usize) -> Option<&[Pane]> {
+    /// One site's batch, if any, in one of the ticks that were last read, as a site would hand it to its window. Unlike
+    /// the sums, it shows the records that lack a field or are late. `None` if the trace has only sums.
+    fn batch(&self, _tick: u64, _site: usize) -> Option<Option<&Pane>> {
         None
     }
 

@@ -314,7 +314,7 @@ impl SiteHost {
         let rules = (process.sequencer.rules(now).clone(), process.sequencer.rules_since());
         let mut entry = Entry { tick: Tick(0), position: 0, batch: Arc::new(batch), late, rules };
         let pane = entry.pane(&entry.rules.0);
-        let group = process.sequencer.stamp(now, 1, pane);
+        let group = process.sequencer.stamp(now, vec![pane]);
         (entry.tick, entry.position) = (group.tick(), group.span().last);
         process.unanswered.insert(entry.position, entry.clone());
         if outside.plan.acks_before_fsync {
@@ -577,7 +577,7 @@ impl Log {
         let mut sequencer = Sequencer::new(Window::new(self.rules.clone(), self.id));
         self.entries
             .iter()
-            .for_each(|entry| sequencer.replay(entry.tick, entry.span(), entry.pane(&self.rules)));
+            .for_each(|entry| sequencer.replay(entry.tick, entry.span(), vec![entry.pane(&self.rules)]));
         sequencer
     }
 
@@ -599,7 +599,7 @@ impl Log {
         for entry in self.entries.iter().filter(|entry| entry.position > saved.position()) {
             let (rules, since) = &entry.rules;
             follow(&mut sequencer, rules, since.unwrap_or(entry.tick));
-            sequencer.replay(entry.tick, entry.span(), entry.pane(rules));
+            sequencer.replay(entry.tick, entry.span(), vec![entry.pane(rules)]);
         }
         follow(&mut sequencer, &self.rules, Tick(0));
         Some(sequencer)

@@ -1,20 +1,18 @@
 //! The `time_field` and `max_age` settings.
 
-use super::{File, duration_ms, fields};
+use super::{File, Text, duration_ms, fields};
 use crate::error::Mistake;
 
 /// Web servers log times in whole seconds, so a record can look this old as soon as it is written.
 const MIN_AGE_MS: u64 = 1000;
 
-/// How old a record may be when it reaches its site.
-///
-/// A record counts in the tick in which it arrives. Without this limit, a shipper's backlog would count as new.
+/// Where a record has its time, and how old it may be when it reaches its site.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Freshness {
     /// Where a record holds its time, with a dot between the keys of nested objects.
     pub time_field: String,
     /// An older record is answered as late, and counts for no rule.
-    pub max_age_ms: u64,
+    pub max_age_ms: Option<u64>,
     /// For a log that dates a request by its start. A record's age is then counted from the request's end.
     pub duration_field: Option<DurationField>,
 }
@@ -35,25 +33,17 @@ pub(super) fn check(file: &File) -> Result<Option<Freshness>, Mistake> {
     match (&file.time_field, &file.max_age) {
         (None, None) => match &file.duration_field {
             Some(field) => {
-                let help = r#"add time_field = "time" and max_age = "30s""#;
-                Err(Mistake::new(&field.span(), "`duration_field` needs `time_field` and `max_age`", help))
+                let help = r#"add time_field = "time""#;
+                Err(Mistake::new(&field.span(), "`duration_field` needs `time_field`", help))
             }
             None => Ok(None),
         },
-        (Some(field), None) => {
-            Err(Mistake::new(&field.span(), "`time_field` needs `max_age`", r#"add max_age = "30s""#))
-        }
         (None, Some(age)) => {
             Err(Mistake::new(&age.span(), "`max_age` needs `time_field`", r#"add time_field = "time""#))
         }
-        (Some(field), Some(age)) => {
+        (Some(field), age) => {
             fields::check_path(field)?;
-            let max_age_ms = duration_ms(age)?;
-            if max_age_ms < MIN_AGE_MS {
-                let message =
-                    "a `max_age` under 1 s would turn away records that have only just been written";
-                return Err(Mistake::new(&age.span(), message, r#"use "1s" or more"#));
-            }
+            let max_age_ms = age.as_ref().map(max_age_ms).transpose()?;
             Ok(Some(Freshness { time_field: field.get_ref().clone(), max_age_ms, duration_field }))
         }
     }
@@ -86,4 +76,10 @@ fn duration_field(file: &File) -> Result<Option<DurationField>, Mistake> {
             Ok(Some(DurationField { path: field.get_ref().clone(), unit: unit.get_ref().clone(), unit_ns }))
         }
     }
+}
+
+fn max_age_ms(age: &Text) -> Result<u64, Mistake> {
+    let message = "a `max_age` under 1 s would turn away records that have only just been written";
+    let too_short = || Mistake::new(&age.span(), message, r#"use "1s" or more"#);
+    Some(duration_ms(age)?).filter(|ms| *ms >= MIN_AGE_MS).ok_or_else(too_short)
 }

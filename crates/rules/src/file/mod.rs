@@ -44,11 +44,10 @@ struct File {
     lease: Option<Text>,
     unseen_for: Option<Text>,
     coordinators_apart: Option<Text>,
-    // `time_field` and `max_age` are off by default. They keep a stuck shipper's backlog from counting as new
-    // traffic, where it could hide a failure. That gain was not measured. They are off because the age must suit the
-    // windows and the shipper's restarts, and an older record never counts. `tail` asks for a default with
-    // `check_age`. Set both if your records carry a time. See "Late records" in journal/bad-input.md.
     time_field: Option<Text>,
+    // Off by default, since a backlog keeps its own time without it, and it turns away timeouts that are dated by their start.
+    // It keeps old records out of a batch that also has new ones. That gain was not measured. Set it for a shipper that mixes
+    // the two. See journal/dated-batches.md.
     max_age: Option<Text>,
     duration_field: Option<Text>,
     duration_unit: Option<Text>,

@@ -16,7 +16,7 @@ use crate::lock;
 use crate::log::reread::{self, Visitor};
 use crate::log::{Catalog, Segment};
 use crate::shared::Shared;
-use crate::window::UnseenGaps;
+use crate::window::{Stamp, UnseenGaps};
 
 const MAX_THREADS: usize = 4;
 
@@ -167,18 +167,15 @@ impl Visitor for Adder<'_> {
         self.job.split.reads(field)
     }
 
-    fn batch(&mut self, tick: Tick, batch: &Batch) {
+    fn batch(&mut self, _: u64, stamp: Stamp, batch: &Batch) {
         let Job { rule, ticks, split, table_bytes, .. } = self.job;
         self.is_in_window.clear();
-        self.is_in_window
-            .extend(rule.windows.iter().map(|it| it.ticks_at(ticks.end.0 - 1).contains(&tick.0)));
+        self.is_in_window.extend(
+            rule.windows.iter().map(|it| stamp.dated >= ticks.start && stamp.counts_in(*it, ticks.end - 1)),
+        );
         if self.is_in_window.contains(&true) && table_bytes.load(Ordering::Relaxed) <= MAX_TABLE_BYTES {
             self.rows.clear();
-            split.add(
-                &batch.with_ages(|age| age <= rule.max_age_ticks()),
-                &self.is_in_window,
-                &mut self.rows,
-            );
+            split.add(batch, &self.is_in_window, &mut self.rows);
             self.table.add(&self.rows);
             let before = std::mem::replace(&mut self.bytes, self.table.bytes());
             if self.bytes > before {

@@ -6,12 +6,13 @@ use axum::Json;
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use safezone_net::http::ApiError;
-use safezone_protocol::{Caveat, Span, Tick};
+use safezone_protocol::{Caveat, Tick};
 use safezone_rules::{GroupKey, RuleSet};
 
 use super::Api;
 use crate::audit::{Question, Testimony};
 use crate::log::reread::reread;
+use crate::window::Extent;
 use crate::{known_rules, lock};
 
 /// Works one rule's window at a past tick out again, from the records in the log.
@@ -65,22 +66,26 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
     }
 
     let catalog = lock(&api.shared.catalog).clone();
-    let (mut sums, mut window) = (vec![0i128; rule.windows.len()], None::<Span>);
-    let ticks = Tick(rule.span_at(tick.0).start)..tick + 1;
+    let (mut sums, mut extent) = (vec![0i128; rule.windows.len()], Extent::default());
+    let (mut position, mut last_backdated, reach) = (0, 0, rule.span_at(tick.0));
+    // No batch is dated after its arrival, so none that came earlier counts.
+    let ticks = Tick(reach.start)..tick + 1;
     let hole = catalog.has_hole_in(&ticks).then_some(Caveat::LostInput);
     let gaps = reread(&catalog, &rules, ticks, |logged, span, pane| {
-        if rule.span_at(tick.0).contains(&logged.0) {
-            window.get_or_insert(span).last = span.last;
-        }
+        let stamp = pane.stamp(logged);
+        let from = |first: u64| (stamp.dated.0 >= first).then_some(span.first);
+        extent = extent.and(Extent { first: from(reach.start), waiting: from(reach.end) });
+        position = position.max(span.last);
+        last_backdated = last_backdated.max(stamp.backdated().map_or(0, |_| span.last));
         for ((sum, more), lookback) in
             sums.iter_mut().zip(pane.sums_of(rule, group.as_ref())).zip(&rule.windows)
         {
-            if lookback.ticks_at(tick.0).contains(&logged.0) {
+            if stamp.counts_in(*lookback, tick) {
                 *sum = sum.wrapping_add(more);
             }
         }
     });
-    let gaps = gaps.map_err(internal)?;
+    let (gaps, window) = (gaps.map_err(internal)?, extent.span(position, last_backdated));
     Ok(Testimony {
         log: log.to_string(),
         first: window.map(|span| span.first),

@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use utoipa::{IntoParams, ToSchema};
 
 use super::body::{self, Unread};
+use super::dating::Dating;
 use super::{Api, retries};
 use crate::inbox::{Inquiry, Outcome, Refusal, Submission};
 use crate::keys::{FlawCounts, Key, Receipt};
@@ -35,14 +36,17 @@ pub struct Answer {
     pub accepted: u32,
     /// How many were malformed.
     pub rejected: u32,
-    /// How many were older than the rule file's `max_age`, or had a time that could not be read, and were not taken.
+    /// How many were not taken, since they were outside every window, older than the rule file's `max_age`, or had a time that could not be read.
     #[serde(default)]
     pub late: u32,
     /// How many fields could not be read. Their records count without them.
     #[serde(default)]
     pub unreadable: u32,
-    /// The tick that they count in.
+    /// The first tick that they count in.
     pub tick: u64,
+    /// If the batch is dated before that, its date. It counts until this tick leaves the window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dated_tick: Option<u64>,
     /// The site's log, in hex.
     pub log: String,
     /// The batch's place in that log.
@@ -63,7 +67,8 @@ pub struct Answer {
 impl Answer {
     /// The reasons are not logged, so those of a repeated batch come from reading the repeat.
     fn new(log: LogId, receipt: Receipt, mut errors: Vec<Problem>) -> Self {
-        let Receipt { accepted, flaws: FlawCounts { rejected, late, unreadable }, tick, position } = receipt;
+        let Receipt { accepted, flaws: FlawCounts { rejected, late, unreadable }, age_ticks, tick, position } =
+            receipt;
         errors.truncate(rejected as usize + unreadable as usize);
         Self {
             accepted,
@@ -71,6 +76,7 @@ impl Answer {
             late,
             unreadable,
             tick: tick.0,
+            dated_tick: (age_ticks > 0).then(|| (tick - u64::from(age_ticks)).0),
             log: log.to_string(),
             position,
             errors,
@@ -88,10 +94,8 @@ struct Upload<'a> {
     key: Option<Key>,
     digest: Option<u64>,
     first_attempt_age_ms: Option<u64>,
-    check_age: Option<bool>,
+    dating: Dating,
     weight_field: Option<String>,
-    /// Its records count only for the rules whose windows are at least this long.
-    least_window_ms: u64,
     body: body::Held<'a>,
     room: Arc<OwnedSemaphorePermit>,
 }
@@ -106,8 +110,8 @@ struct Options {
     /// With `body`, a request that has no `Idempotency-Key` takes the hash of its body as its key.
     #[param(inline)]
     key: Option<KeySource>,
-    /// If the rule file has no `max_age`, a rule leaves a record out if its `time` is certainly older than the rule's shortest window and six minutes, as most input then is.
-    /// With `true`, times without a zone count too, and a lease replaces those minutes. With `false`, no record is late.
+    /// A batch with no `source` is dated by its newest record that has a Unix time or one with a zone. With `true`, times without a
+    /// zone count too, and a record whose time cannot be read is late. With `false`, the batch is dated by its arrival.
     check_age: Option<bool>,
     /// How the lines of a `text/x-log` body are laid out, as in `safezone tail --log-format`.
     log_format: Option<String>,
@@ -230,9 +234,8 @@ impl Api {
             key,
             digest,
             first_attempt_age_ms,
-            check_age,
+            dating: Dating::new(source.as_ref().map(|source| source.end_unix_ms()), check_age, self.now()),
             weight_field,
-            least_window_ms: source.as_ref().map_or(0, |source| source.least_window_ms()),
             log_format,
             body,
             room: Arc::new(room),
@@ -291,10 +294,8 @@ impl Api {
     ) -> Result<(oneshot::Receiver<Outcome>, Vec<Problem>), ApiError> {
         let (decoders, now) = (self.decoders(), self.now());
         let rules = Arc::clone(&decoders.rules);
-        let (decoder, body) = (
-            decoders.get(upload.check_age == Some(true), upload.weight_field.as_deref()),
-            &upload.body.bytes,
-        );
+        let (decoder, body) =
+            (decoders.get(upload.dating.times(), upload.weight_field.as_deref()), &upload.body.bytes);
         let decoded = decoder.decode_within(
             &self.budget,
             upload.format,
@@ -306,10 +307,8 @@ impl Api {
             DecodeError::NoRoom => self.unread(Unread::NoRoom),
             error => undecodable(error),
         })?;
-        // A shipper shares either this machine's clock or the fleet's time.
-        let clocks_unix_ms = [now.unix_ms, safezone_net::machine_now().wall_ms].map(u64::cast_signed);
-        decoders.drop_late(&mut decoded, clocks_unix_ms, upload.check_age);
-        decoders.require_window(&mut decoded, upload.least_window_ms);
+        let time_steady_ms =
+            upload.dating.apply(&mut decoded, &rules, now, safezone_net::machine_now().wall_ms);
         if lock(&self.shared.core).would_stamp_too_late() {
             decoded.drop_all_as_late();
         }
@@ -337,6 +336,8 @@ impl Api {
             first_sent: upload
                 .first_attempt_age_ms
                 .map(|age_ms| Tick::at(now.unix_ms.saturating_sub(age_ms))),
+            time_steady_ms,
+            age_ticks: 0,
             rules,
             accepted,
             input,

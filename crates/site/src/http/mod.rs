@@ -1,8 +1,8 @@
 //! The site's HTTP API.
 
 mod audit;
-mod backlog;
 mod body;
+mod dating;
 mod decoders;
 pub mod ingest;
 mod otlp_errors;

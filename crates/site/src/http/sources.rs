@@ -64,9 +64,16 @@ pub(super) async fn retire(State(api): State<Arc<Api>>, uri: Uri) -> Result<Stat
     is_known.then_some(StatusCode::NO_CONTENT).ok_or_else(unknown)
 }
 
+#[derive(Deserialize)]
+struct End {
+    #[serde(default)]
+    to_age_ms: u64,
+}
+
 pub struct Source {
     notice: Notice,
     age_ms: Option<u64>,
+    end_unix_ms: u64,
     /// Whether its records stand for too long a time to count in one tick of the shortest window.
     is_backlog: bool,
     /// How often it should send, at the least.
@@ -76,9 +83,9 @@ pub struct Source {
 }
 
 impl Source {
-    /// See [`Notice::least_window_ms`].
-    pub fn least_window_ms(&self) -> u64 {
-        self.notice.least_window_ms(self.age_ms)
+    /// The end of the interval that it covers, in the fleet's time.
+    pub fn end_unix_ms(&self) -> u64 {
+        self.end_unix_ms
     }
 }
 
@@ -91,6 +98,8 @@ impl Api {
         }
         let notice =
             Query::<Notice>::try_from_uri(uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
+        let End { to_age_ms } =
+            Query::try_from_uri(uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
         if notice.source.len() > MAX_NAME_BYTES {
             return Err(ApiError::bad_request(format!("a source's name has at most {MAX_NAME_BYTES} bytes")));
         }
@@ -102,8 +111,9 @@ impl Api {
         let shortest_ms = self.decoders().rules.shortest_window_ticks() * TICK_MS;
         let is_backlog = notice.least_window_ms(age_ms) > shortest_ms;
         Ok(Some(Source {
-            notice,
             age_ms,
+            end_unix_ms: self.now().unix_ms.saturating_sub(to_age_ms),
+            notice,
             is_backlog,
             longest_interval_ms: sources::longest_interval_ms(shortest_ms),
             counts_lines: self.decoders().rules.rules().iter().any(|rule| rule.counts_lines()),

@@ -3,8 +3,8 @@
 //! Each block of values is its minimum, a width, and every value less that minimum in that many bits.
 //! Blocks are short, so that one outlier widens few values.
 //!
-//! After the columns come any weights, under the index after the last field's, and any ages, under the next. Then comes the
-//! dictionary of each string field that has a value in the batch.
+//! After the columns come any weights, under the index after the last field's, and then the dictionary of each string
+//! field that has a value in the batch. Between those, a stored log may have each record's age under the next index.
 
 use safezone_rules::{Batch, Dictionary, Field, FieldKind};
 
@@ -13,6 +13,13 @@ use crate::varint;
 const BLOCK_VALUES: usize = 128;
 /// Set in a block's width if its largest code stands for an absent value.
 const HAS_ABSENT: u8 = 0x80;
+
+/// What unpacking has come across beside the batch.
+#[derive(Clone, Copy, Debug)]
+pub struct Unpacked {
+    /// Whether its records have ages, by which the release that logged them left some out of some rules.
+    pub has_ages: bool,
+}
 
 pub fn pack(batch: &Batch) -> Vec<u8> {
     let mut out = Vec::with_capacity(batch.columns.iter().map(|column| column.len() * 2).sum());
@@ -27,13 +34,12 @@ pub fn pack(batch: &Batch) -> Vec<u8> {
         }
     }
     pack_list(batch.columns.len(), &batch.weights, &mut out);
-    pack_list(batch.columns.len() + 1, &batch.ages, &mut out);
     out.append(&mut dictionaries);
     out
 }
 
 /// Reads what [`pack`] wrote into `batch`, whose columns are reused. One that has no value is left empty.
-pub fn unpack(bytes: &[u8], records: usize, fields: &[Field], batch: &mut Batch) -> Option<()> {
+pub fn unpack(bytes: &[u8], records: usize, fields: &[Field], batch: &mut Batch) -> Option<Unpacked> {
     unpack_some(bytes, records, fields, |_| true, batch)
 }
 
@@ -44,7 +50,7 @@ pub fn unpack_some(
     fields: &[Field],
     is_wanted: impl Fn(usize) -> bool,
     batch: &mut Batch,
-) -> Option<()> {
+) -> Option<Unpacked> {
     batch.records = records;
     batch.columns.resize_with(fields.len(), Vec::new);
     for (field, column) in batch.columns.iter_mut().enumerate() {
@@ -58,7 +64,8 @@ pub fn unpack_some(
         }
     }
     unpack_list(&mut bytes, fields.len(), records, &mut batch.weights)?;
-    unpack_list(&mut bytes, fields.len() + 1, records, &mut batch.ages)?;
+    let mut ages = Vec::new();
+    unpack_list(&mut bytes, fields.len() + 1, records, &mut ages)?;
     batch.dictionaries.resize_with(fields.len(), Dictionary::default);
     batch.dictionaries.iter_mut().for_each(Dictionary::clear);
     // Dictionaries come in the order of their fields.
@@ -86,7 +93,7 @@ pub fn unpack_some(
         let is_known = |&value: &i64| (value == Batch::ABSENT) | (value.cast_unsigned() < values as u64);
         batch.columns[index].iter().fold(true, |all, value| all & is_known(value))
     };
-    fields.iter().enumerate().all(fits).then_some(())
+    fields.iter().enumerate().all(fits).then_some(Unpacked { has_ages: !ages.is_empty() })
 }
 
 fn pack_list(index: usize, list: &[u32], out: &mut Vec<u8>) {
@@ -219,7 +226,7 @@ mod tests {
         let batch =
             Batch { records: column.len(), columns: vec![column.clone(), column], ..Batch::default() };
         let mut read = Batch::default();
-        assert_eq!(unpack(&pack(&batch), batch.records, &fields([NUMBER; 2]), &mut read), Some(()));
+        assert_eq!(unpack(&pack(&batch), batch.records, &fields([NUMBER; 2]), &mut read).map(drop), Some(()));
         assert_eq!(pack(&read), pack(&batch));
         (0..2).for_each(|field| read.spell_out(field));
         assert_eq!(read.columns, batch.columns);
@@ -243,7 +250,10 @@ mod tests {
             ..Batch::default()
         };
         let mut read = Batch::default();
-        assert_eq!(unpack(&pack(&batch), 4, &fields([FieldKind::String, NUMBER]), &mut read), Some(()));
+        assert_eq!(
+            unpack(&pack(&batch), 4, &fields([FieldKind::String, NUMBER]), &mut read).map(drop),
+            Some(())
+        );
         assert_eq!(read.columns, [[0, Batch::ABSENT, 1, 0], [7; 4]]);
         assert_eq!(read.dictionary(0).iter().collect::<Vec<_>>(), ["a", "b"]);
     }

@@ -2,8 +2,8 @@
 //!
 //! A group is written and synced as a whole, so a crash can tear the last frame and no other.
 //!
-//! A header has a number, and a group a string of bytes, that are not read. Stored logs have other things there than
-//! the zero and the empty string that are written.
+//! A header has a number that is not read. A group, and each batch in it, has a string of bytes that is not read either, and is
+//! written empty: a later release can put more there without another kind of frame.
 
 use safezone_protocol::{Span, Tick};
 use safezone_rules::RuleSet;
@@ -11,9 +11,12 @@ use safezone_rules::RuleSet;
 use super::frame;
 use crate::keys::{FlawCounts, Key};
 use crate::varint::{self, put_bytes, take_bytes};
+use crate::window::Stamp;
 
 const HEADER: u8 = b'H';
-const GROUP: u8 = b'G';
+const GROUP: u8 = b'D';
+/// A group whose batches have neither an age nor that string. Stored logs have these.
+const UNDATED_GROUP: u8 = b'G';
 
 /// Says how to read a segment, whatever rules are running by then.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +42,8 @@ pub struct Logged<'a> {
     pub digest: Option<u64>,
     pub accepted: u32,
     pub flaws: FlawCounts,
+    /// How many ticks before the group's tick it is dated.
+    pub age_ticks: u32,
     pub columns: &'a [u8],
 }
 
@@ -91,6 +96,12 @@ impl<'a> BatchGroup<'a> {
         Span { first: self.first, last: self.first + self.batches.len() as u64 - 1 }
     }
 
+    /// Each batch, with its position and its ticks.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, Stamp, &Logged<'a>)> {
+        let stamp = |batch: &Logged| Stamp { tick: self.tick, dated: self.tick - u64::from(batch.age_ticks) };
+        self.batches.iter().zip(self.first..).map(move |(batch, position)| (position, stamp(batch), batch))
+    }
+
     pub fn put(&self, out: &mut Vec<u8>) {
         frame::put(out, |out| {
             out.push(GROUP);
@@ -106,13 +117,17 @@ impl<'a> BatchGroup<'a> {
                 }
                 varint::put(out, batch.accepted.into());
                 put_flaws(out, batch.flaws);
+                varint::put(out, batch.age_ticks.into());
+                put_bytes(out, &[]);
                 put_bytes(out, batch.columns);
             }
         });
     }
 
     fn parse(payload: &'a [u8]) -> Option<Self> {
-        let bytes = &mut payload.strip_prefix(&[GROUP])?;
+        let (&kind, mut bytes) =
+            payload.split_first().filter(|(kind, _)| [GROUP, UNDATED_GROUP].contains(kind))?;
+        let bytes = &mut bytes;
         let (tick, first) = (Tick(take_count(bytes)?), take_count(bytes)?);
         take_bytes(bytes)?;
         let mut group = Self { tick, first, batches: Vec::new() };
@@ -123,6 +138,7 @@ impl<'a> BatchGroup<'a> {
                 digest: digest.and_then(|digest| digest.try_into().ok()).map(u64::from_le_bytes),
                 accepted: varint::take(bytes)?.try_into().ok()?,
                 flaws: take_flaws(bytes)?,
+                age_ticks: if kind == GROUP { take_age(bytes)? } else { 0 },
                 columns: take_bytes(bytes)?,
             });
         }
@@ -179,6 +195,11 @@ fn take_flaws(bytes: &mut &[u8]) -> Option<FlawCounts> {
     let first = varint::take(bytes)?;
     let mut next = || if first & MORE_FLAWS == 0 { Some(0) } else { varint::take(bytes)?.try_into().ok() };
     Some(FlawCounts { rejected: (first & !MORE_FLAWS).try_into().ok()?, late: next()?, unreadable: next()? })
+}
+
+/// A batch's age, and the string that follows it.
+fn take_age(bytes: &mut &[u8]) -> Option<u32> {
+    u32::try_from(varint::take(bytes)?).ok().filter(|_| take_bytes(bytes).is_some())
 }
 
 /// A tick or a position, small enough that adding to it cannot overflow.

@@ -12,7 +12,7 @@ use super::format::{BatchGroup, Contents};
 use super::translate::Translation;
 use super::{Catalog, Segment, columns};
 use crate::excess::Excess;
-use crate::window::{Fill, Pane, UnseenGaps};
+use crate::window::{Fill, Pane, PanesByDate, Stamp, UnseenGaps};
 
 /// What is done with the logged batches.
 pub trait Visitor {
@@ -21,23 +21,22 @@ pub trait Visitor {
         true
     }
 
-    /// The batches that follow were taken under these rules.
-    fn logged_under(&mut self, _rules: &RuleSet) {}
+    /// Takes the batch at this position.
+    fn batch(&mut self, position: u64, stamp: Stamp, batch: &Batch);
 
-    /// Takes a batch.
-    fn batch(&mut self, tick: Tick, batch: &Batch);
+    /// A batch of this tick [has ages](columns::Unpacked::has_ages).
+    fn has_ages(&mut self, _tick: Tick) {}
 
-    /// These batches, all of one tick, have been given. Another segment may have more of that tick.
-    fn end_of_tick(&mut self, _tick: Tick, _span: Span) {}
+    /// The batches of this tick have been given. Another segment may have more of them.
+    fn end_of_tick(&mut self, _tick: Tick) {}
 
     /// These batches cannot be read. None is later than the tick.
     fn hole(&mut self, _through: Tick, _positions: RangeInclusive<u64>) {}
 }
 
-/// Sums the batches of `ticks` for `rules`, and hands each tick's pane to `sink`, perhaps in parts.
+/// Sums the batches that came at `ticks` for `rules`, and hands their panes to `sink`, as a window takes them.
 ///
-/// It gives [`Caveat::LateRecords`] if the window may hold other sums: an edit carries sums over with the stale records that
-/// the rules before it chose.
+/// It gives [`Caveat::LateRecords`] if the window may have held other sums, since an earlier release went by the records' ages.
 pub fn reread(
     catalog: &Catalog,
     rules: &Arc<RuleSet>,
@@ -45,10 +44,8 @@ pub fn reread(
     sink: impl FnMut(Tick, Span, &Pane),
 ) -> anyhow::Result<UnseenGaps> {
     let mut summer = Summer::new(rules, sink);
-    let mut gaps = sum_up(catalog, rules, ticks.clone(), &mut summer)?;
-    if summer.oldest_age > summer.undisputed_age {
-        gaps.note(Caveat::LateRecords, ticks.end - 1);
-    }
+    let mut gaps = sum_up(catalog, rules, ticks, &mut summer)?;
+    summer.last_with_ages.into_iter().for_each(|tick| gaps.note(Caveat::LateRecords, tick));
     Ok(gaps)
 }
 
@@ -69,48 +66,29 @@ fn sum_up(
 
 struct Summer<'a, Sink> {
     rules: &'a RuleSet,
-    pane: Option<Pane>,
+    panes: PanesByDate,
     holes: Vec<(Tick, RangeInclusive<u64>)>,
-    oldest_age: u64,
-    /// Records up to this age count alike before and after the edits of its rules' windows.
-    undisputed_age: u64,
+    last_with_ages: Option<Tick>,
     sink: Sink,
 }
 
 impl<'a, Sink> Summer<'a, Sink> {
     fn new(rules: &'a RuleSet, sink: Sink) -> Self {
-        Self { rules, pane: None, holes: Vec::new(), oldest_age: 0, undisputed_age: u64::MAX, sink }
-    }
-
-    fn take_pane(&mut self) -> Pane {
-        self.pane.take().unwrap_or_else(|| Pane::from(vec![0; self.rules.pane_keys().len()]))
+        Self { rules, panes: PanesByDate::default(), holes: Vec::new(), last_with_ages: None, sink }
     }
 }
 
 impl<Sink: FnMut(Tick, Span, &Pane)> Visitor for Summer<'_, Sink> {
-    fn logged_under(&mut self, old: &RuleSet) {
-        for rule in self.rules.rules() {
-            if !old
-                .rules()
-                .iter()
-                .any(|it| it.name == rule.name && it.max_age_ticks() == rule.max_age_ticks())
-            {
-                self.undisputed_age =
-                    self.undisputed_age.min(rule.max_age_ticks()).min(old.shortest_window_ticks());
-            }
-        }
+    fn batch(&mut self, position: u64, stamp: Stamp, batch: &Batch) {
+        self.panes.add(position, Pane::of(self.rules, batch).dated(stamp.backdated()));
     }
 
-    fn batch(&mut self, _: Tick, batch: &Batch) {
-        self.oldest_age = batch.ages.iter().map(|&age| age.into()).fold(self.oldest_age, u64::max);
-        let mut pane = self.take_pane();
-        pane.add(&Pane::of(self.rules, batch));
-        self.pane = Some(pane);
+    fn has_ages(&mut self, tick: Tick) {
+        self.last_with_ages = Some(tick);
     }
 
-    fn end_of_tick(&mut self, tick: Tick, span: Span) {
-        let pane = self.take_pane();
-        (self.sink)(tick, span, &pane);
+    fn end_of_tick(&mut self, tick: Tick) {
+        std::mem::take(&mut self.panes).iter().for_each(|(span, pane)| (self.sink)(tick, span, pane));
     }
 
     fn hole(&mut self, through: Tick, positions: RangeInclusive<u64>) {
@@ -118,7 +96,7 @@ impl<Sink: FnMut(Tick, Span, &Pane)> Visitor for Summer<'_, Sink> {
     }
 }
 
-/// Gives `visitor` the batches of `ticks` in these segments, with the columns of `rules`.
+/// Gives `visitor` the batches that came at `ticks` in these segments, with the columns of `rules`.
 ///
 /// It is a gap if a batch lacks a field that `is_read`.
 pub fn visit<'a>(
@@ -192,12 +170,11 @@ impl<V: Visitor> Reader<'_, V> {
         if let Some(header) = contents.header {
             self.logged_rules = segment.rules(header, &self.logged_rules)?;
         }
-        self.visitor.logged_under(&self.logged_rules);
         let is_changed = self.logged_rules.fields() != self.rules.fields();
         let translation = is_changed.then(|| Translation::new(&self.logged_rules, self.rules));
         let mut next = segment.first.position;
         for groups in contents.groups.chunk_by(|a, b| a.tick == b.tick) {
-            let (tick, first) = (groups[0].tick, groups[0].first);
+            let tick = groups[0].tick;
             for group in groups {
                 let unreadable =
                     self.ticks.contains(&tick) && self.add(group, translation.as_ref()).is_none();
@@ -212,7 +189,7 @@ impl<V: Visitor> Reader<'_, V> {
             if tick >= self.ticks.end {
                 return Ok(());
             } else if tick >= self.ticks.start {
-                self.visitor.end_of_tick(tick, Span { first, last: next - 1 });
+                self.visitor.end_of_tick(tick);
             }
         }
         if next <= segment.last.position {
@@ -222,32 +199,28 @@ impl<V: Visitor> Reader<'_, V> {
     }
 
     fn add(&mut self, group: &BatchGroup<'_>, translation: Option<&Translation>) -> Option<()> {
-        for batch in &group.batches {
+        for (position, stamp, batch) in group.iter() {
             let (fields, records) = (self.logged_rules.fields(), batch.accepted as usize);
-            let Some(translation) = translation else {
-                columns::unpack_some(
-                    batch.columns,
-                    records,
-                    fields,
-                    |field| self.visitor.needs(field),
-                    &mut self.logged,
-                )?;
-                self.give(group.tick, false);
-                continue;
-            };
-            columns::unpack(batch.columns, records, fields, &mut self.logged)?;
-            translation.apply(&self.logged, &mut self.translated, |field| {
-                if self.is_read[field] {
-                    self.gaps.note(Caveat::LacksField(self.rules.fields()[field].name.clone()), group.tick);
-                }
-            });
-            self.give(group.tick, true);
+            let is_needed = |field| translation.is_some() || self.visitor.needs(field);
+            if columns::unpack_some(batch.columns, records, fields, is_needed, &mut self.logged)?.has_ages {
+                self.visitor.has_ages(group.tick);
+            }
+            if let Some(translation) = translation {
+                translation.apply(&self.logged, &mut self.translated, |field| {
+                    if self.is_read[field] {
+                        self.gaps
+                            .note(Caveat::LacksField(self.rules.fields()[field].name.clone()), group.tick);
+                    }
+                });
+            }
+            self.give(position, stamp, translation.is_some());
         }
         Some(())
     }
 
     /// Hands the batch on, unless it was taken under other rules and its weights could overflow the sums of these.
-    fn give(&mut self, tick: Tick, is_translated: bool) {
+    fn give(&mut self, position: u64, stamp: Stamp, is_translated: bool) {
+        let tick = stamp.tick;
         let batch = if is_translated { &self.translated } else { &self.logged };
         let weight = self.rules.excess_weight(batch);
         if weight > 0 {
@@ -256,7 +229,7 @@ impl<V: Visitor> Reader<'_, V> {
             };
             self.excess = excess;
         }
-        self.visitor.batch(tick, batch);
+        self.visitor.batch(position, stamp, batch);
     }
 
     fn note_damage(&mut self, segment: &Segment, through: Tick, positions: RangeInclusive<u64>) {

@@ -43,7 +43,6 @@ impl Translation {
     pub fn apply(&self, old: &Batch, new: &mut Batch, mut lacks: impl FnMut(usize)) {
         new.records = old.records;
         new.weights.clone_from(&old.weights);
-        new.ages.clone_from(&old.ages);
         new.columns.resize_with(self.columns.len(), Vec::new);
         new.dictionaries.resize_with(self.columns.len(), Dictionary::default);
         for (field, source) in self.columns.iter().enumerate() {

@@ -23,7 +23,7 @@ pub use durability::{Ack, Synced, Unsynced};
 pub use horizon::Horizon;
 
 use crate::lock;
-use crate::window::{Pane, Window};
+use crate::window::{Pane, PanesByDate, Window};
 
 /// After a pause or a restart, only this many of the ticks that are due are given out.
 pub(crate) const CATCH_UP_TICKS: u64 = 30;
@@ -62,12 +62,13 @@ pub struct Sequencer {
 struct Stamped {
     tick: Tick,
     span: Span,
-    pane: Pane,
+    /// One for each batch.
+    panes: Vec<Pane>,
 }
 
 #[derive(Debug)]
 enum Entry {
-    Batches(Span, Pane),
+    Batches(PanesByDate),
     Rules(Arc<RuleSet>),
 }
 
@@ -92,9 +93,9 @@ impl Sequencer {
         }
     }
 
-    /// Takes batches that were found in the log, in its order, with their sums for [`Self::rules`].
-    pub fn replay(&mut self, tick: Tick, span: Span, pane: Pane) {
-        self.add_durable(Stamped { tick, span, pane });
+    /// Takes batches that were found in the log, in its order, with the sums of each for [`Self::rules`].
+    pub fn replay(&mut self, tick: Tick, span: Span, panes: Vec<Pane>) {
+        self.add_durable(Stamped { tick, span, panes });
         (self.open, self.stamped, self.position) = (tick, Some(tick), span.last);
         self.unsealed = self.unsealed.max(tick - CATCH_UP_TICKS);
         self.feed_window(self.unsealed - 1);
@@ -136,14 +137,15 @@ impl Sequencer {
         self.next_rules = Some(rules);
     }
 
-    /// Gives a group of one or more batches its tick and positions. Their `pane` is made for what
+    /// Gives a group of one or more batches its tick and positions. Each has a pane, which is made for what
     /// [`Self::rules`] has just returned.
-    pub fn stamp(&mut self, now: Now, batches: u64, pane: Pane) -> Unsynced {
+    pub fn stamp(&mut self, now: Now, panes: Vec<Pane>) -> Unsynced {
+        let batches = panes.len() as u64;
         assert!(batches > 0, "a group has at least one batch");
         self.open = self.open.max(now.tick());
         let (tick, span) = (self.open, Span { first: self.position + 1, last: self.position + batches });
         (self.stamped, self.position) = (Some(tick), span.last);
-        self.unsynced.push_back(Stamped { tick, span, pane });
+        self.unsynced.push_back(Stamped { tick, span, panes });
         Unsynced { tick, span }
     }
 
@@ -238,16 +240,15 @@ impl Sequencer {
         self.window.try_lock().is_err()
     }
 
-    fn add_durable(&mut self, Stamped { tick, span, pane }: Stamped) {
-        match self.durable.back_mut() {
-            Some((last, Entry::Batches(known, sums))) if *last == tick => {
-                known.last = span.last;
-                sums.add(&pane);
-            }
-            _ => self.durable.push_back((tick, Entry::Batches(span, pane))),
-        }
+    fn add_durable(&mut self, Stamped { tick, span, panes }: Stamped) {
+        let known =
+            self.durable.pop_back_if(|(last, entry)| *last == tick && matches!(entry, Entry::Batches(_)));
+        let mut all =
+            if let Some((_, Entry::Batches(known))) = known { known } else { PanesByDate::default() };
+        panes.into_iter().zip(span.first..).for_each(|(pane, position)| all.add(position, pane));
+        self.durable.push_back((tick, Entry::Batches(all)));
         let waiting_bytes = |(_, entry): &(Tick, Entry)| match entry {
-            Entry::Batches(_, pane) => pane.keyed_bytes(),
+            Entry::Batches(panes) => panes.iter().map(|(_, pane)| pane.keyed_bytes()).sum(),
             Entry::Rules(_) => 0,
         };
         if self.durable.iter().map(waiting_bytes).sum::<usize>() > MAX_WAITING_BYTES {
@@ -286,7 +287,7 @@ pub fn seal_aside<Guard: DerefMut>(
 fn feed(window: &mut Window, entries: Vec<(Tick, Entry)>) {
     for (tick, entry) in entries {
         match entry {
-            Entry::Batches(span, pane) => window.push_pane(tick, span, &pane),
+            Entry::Batches(panes) => panes.iter().for_each(|(span, pane)| window.push_pane(tick, span, pane)),
             Entry::Rules(rules) => window.install(rules, tick),
         }
     }

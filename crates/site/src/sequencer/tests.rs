@@ -29,7 +29,7 @@ fn sync(sequencer: &mut Sequencer, group: Unsynced) -> Ack {
 #[test]
 fn a_stalled_disk_holds_back_the_acknowledgement_and_the_seal() {
     let mut sequencer = sequencer();
-    let group = sequencer.stamp(at(10_150), 1, vec![1, 1].into());
+    let group = sequencer.stamp(at(10_150), vec![vec![1, 1].into()]);
     assert_eq!(seal(&mut sequencer, at(10_300)), [(100, 0)]);
     assert_eq!(sequencer.poll_ack(), None);
     assert_eq!(sync(&mut sequencer, group).tick, Tick(101));
@@ -39,7 +39,7 @@ fn a_stalled_disk_holds_back_the_acknowledgement_and_the_seal() {
 #[test]
 fn a_batch_from_before_the_log_got_a_new_id_is_in_no_whole_window() {
     let mut sequencer = sequencer();
-    let group = sequencer.stamp(at(11_500), 1, vec![1, 1].into());
+    let group = sequencer.stamp(at(11_500), vec![vec![1, 1].into()]);
     sync(&mut sequencer, group);
     sequencer.renew_log(LogId(2));
     let sealed: Vec<_> = std::iter::from_fn(|| sequencer.poll_sealed(at(612_000), |_, _| true)).collect();
@@ -51,16 +51,16 @@ fn a_batch_from_before_the_log_got_a_new_id_is_in_no_whole_window() {
 #[test]
 fn a_discarded_group_is_not_counted_and_gives_its_positions_back() {
     let mut sequencer = sequencer();
-    assert!(sequencer.stamp(at(10_000), 3, vec![3, 3].into()).sync(|_| Err(())).is_err());
+    assert!(sequencer.stamp(at(10_000), vec![vec![1, 1].into(); 3]).sync(|_| Err(())).is_err());
     sequencer.handle_discarded();
     assert_eq!(seal(&mut sequencer, at(10_100)), [(100, 0)]);
-    assert_eq!(sequencer.stamp(at(10_100), 1, vec![1, 1].into()).span().first, 1);
+    assert_eq!(sequencer.stamp(at(10_100), vec![vec![1, 1].into()]).span().first, 1);
 }
 
 #[test]
 fn a_clock_that_steps_back_stamps_no_sealed_tick_and_seals_none_twice() {
     let mut sequencer = sequencer();
-    let group = sequencer.stamp(at(7_000), 1, vec![1, 1].into());
+    let group = sequencer.stamp(at(7_000), vec![vec![1, 1].into()]);
     assert_eq!(sync(&mut sequencer, group).tick, Tick(100));
     assert_eq!(seal(&mut sequencer, at(9_000)), []);
     assert_eq!(seal(&mut sequencer, at(10_100)), [(100, 1)]);
@@ -77,7 +77,7 @@ fn nothing_is_sealed_beyond_the_horizon_by_either_clock() {
 #[test]
 fn new_rules_wait_for_a_tick_without_batches() {
     let (mut sequencer, new) = (sequencer(), Arc::new(RuleSet::parse(RULES).unwrap()));
-    let group = sequencer.stamp(at(10_000), 1, vec![1, 1].into());
+    let group = sequencer.stamp(at(10_000), vec![vec![1, 1].into()]);
     sync(&mut sequencer, group);
     sequencer.install(Arc::clone(&new));
     assert!(!Arc::ptr_eq(sequencer.rules(at(10_099)), &new));
@@ -96,7 +96,7 @@ fn a_batch_is_acknowledged_in_the_middle_of_a_seal() {
     let take_a_batch = |_: &Rule, _| {
         let mut sequencer = shared.try_lock().unwrap();
         assert!(sequencer.is_sealing());
-        let group = sequencer.stamp(at(10_000), 1, Pane::default());
+        let group = sequencer.stamp(at(10_000), vec![Pane::default()]);
         acknowledged.set(Some(sync(&mut sequencer, group).tick));
         true
     };

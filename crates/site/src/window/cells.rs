@@ -44,6 +44,13 @@ pub fn to_bytes(sums: impl Iterator<Item = (usize, i128)>) -> Bytes {
     Bytes::copy_from_slice(&packer.bytes)
 }
 
+/// The same for sums that come in any order. An index may come twice.
+pub fn sort_to_bytes(mut sums: Vec<(usize, i128)>) -> Bytes {
+    sums.sort_by_key(|(index, _)| *index);
+    let total = |same: &[(usize, i128)]| (same[0].0, same.iter().map(|it| it.1).fold(0, i128::wrapping_add));
+    to_bytes(sums.chunk_by(|a, b| a.0 == b.0).map(total))
+}
+
 /// Each cell's index and value, from bytes that were packed here or have been [visited](visit).
 #[inline]
 pub fn iter(bytes: &[u8]) -> impl Iterator<Item = (usize, i128)> {

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::generation::{Generation, SavedGeneration, SavedReach};
 use super::keyed::Tables;
 use super::saved_parts::{MAX_COUNT, RuleSets};
-use super::stale::SavedStale;
 use super::{Pane, UnseenGaps};
 
 /// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and
@@ -76,18 +75,17 @@ impl Fill {
         &self.generation.rules
     }
 
-    /// The ticks whose batches it needs. All of them are sealed.
+    /// The ticks at which the batches that it needs have come. All of them are sealed.
     pub fn ticks(&self) -> Range<Tick> {
         self.ticks.clone()
     }
 
-    /// Adds the sums of some batches of one tick. They must come in the order of the log.
+    /// As [`Window::push_pane`](super::Window::push_pane).
     pub fn push(&mut self, tick: Tick, span: Span, pane: &Pane) {
         assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
-        self.generation.push(tick, span, &pane.sums);
-        self.tables.push(tick, span.first, &pane.keyed);
-        self.generation.push_stale(tick, span, pane);
-        self.tables.push_stale(tick, pane);
+        let stamp = pane.stamp(tick);
+        self.generation.push(stamp.dated, span, &pane.sums);
+        self.tables.push(stamp, span.first, &pane.keyed);
     }
 
     pub(super) fn save(&self) -> (SavedFill, SavedReach) {
@@ -97,13 +95,12 @@ impl Fill {
 
     pub(super) fn restore(
         (saved, reach): (SavedFill, SavedReach),
-        stale: SavedStale,
         sets: &mut RuleSets,
         tick: Tick,
         position: u64,
     ) -> Option<Self> {
         let SavedFill { generation, ticks, gaps } = saved;
-        let generation = Generation::restore((generation, reach), stale, sets, tick, position)
+        let generation = Generation::restore((generation, reach), sets, tick, position)
             .filter(|_| ticks.end.0 < MAX_COUNT)?;
         Some(Self {
             generation,

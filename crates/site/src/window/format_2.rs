@@ -3,7 +3,7 @@
 //! That format holds guesses about which fields come, which are skipped. It lacks the first batch of each keyed pane, and
 //! lays some rules' sums out otherwise: see [`RuleSet::format_2_layout`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_protocol::Tick;
@@ -11,10 +11,10 @@ use safezone_rules::RuleSet;
 use serde::{Deserialize, Deserializer};
 
 use super::fill::SavedFill;
+use super::format_3::RecentRecords;
 use super::generation::{SavedGeneration, SavedReach};
 use super::keyed::Arrivals;
 use super::keyed::format_2::{self as keyed, Entry, EntryDetails};
-use super::lateness::{Lateness, Offered};
 use super::saved_parts::RuleSets;
 use super::track::SavedSpare;
 use super::{Absences, SavedWindow, UnseenGaps};
@@ -39,7 +39,7 @@ pub struct Format2Window {
 
 #[derive(Default, Deserialize)]
 struct Uncounted {
-    recent: VecDeque<(Tick, Offered)>,
+    _recent: RecentRecords,
     _mostly_late_at: Option<Tick>,
     arrivals: Vec<Arrivals>,
 }
@@ -60,9 +60,7 @@ type Successors = ([u64; 5], Vec<([u64; 9], Option<(Tick, Tick, bool)>)>, Option
 type UndeclaredNames = (Vec<[u64; 3]>, [u64; 3]);
 
 #[expect(clippy::unnecessary_wraps, reason = "serde asks for this signature")]
-pub(super) fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    from: D,
-) -> Result<T, D::Error> {
+fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
     Ok(T::deserialize(from).unwrap_or_default())
 }
 
@@ -104,9 +102,9 @@ impl Format2Window {
                 &details.tables,
                 first_batch_from,
             )?,
-            lateness: Lateness::after(uncounted.recent),
+            last_backdated: 0,
+            lateness: Default::default(),
             absences: Absences::new(&rules),
-            stale: Default::default(),
         })
     }
 }

@@ -1,4 +1,4 @@
-//! The panes of a stretch of ticks under one rule set, with their running totals.
+//! The panes of the batches that came under one rule set, with their running totals.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,20 +10,20 @@ use serde::{Deserialize, Serialize};
 
 use super::lookback::in_longest_of;
 use super::saved_parts::{MAX_COUNT, RuleSets, SavedRules};
-use super::stale::{SavedStale, Stale};
 use super::track::{SavedPane, SavedSpare, Shortfall, Track};
-use super::{Lookback, Pane, UnseenGaps};
+use super::{Extent, Lookback, UnseenGaps};
 
 #[derive(Clone, Debug)]
 pub(super) struct Generation {
     pub rules: Arc<RuleSet>,
-    /// The first tick that it speaks for.
+    /// It has the batches that came from this tick on. They may be dated earlier.
     pub from: Tick,
     /// One for each distinct step, which rules share. Then come the spare ones, which no rule reads yet: they keep the
     /// newer part of long windows in finer steps.
     tracks: Vec<Track>,
     first_spare: usize,
-    stale: Stale,
+    /// The first batch of the last push.
+    last_first: u64,
     last_position: u64,
 }
 
@@ -31,7 +31,6 @@ pub(super) struct Generation {
 #[derive(Clone, Debug)]
 pub(super) struct Lookup {
     parts: Vec<Part>,
-    max_age_ticks: u64,
 }
 
 /// The sums of a rule that have the same lookback.
@@ -88,25 +87,20 @@ impl Generation {
             .into_iter()
             .chain(spare)
             .map(|(step, lookbacks)| Track::new(step, lookbacks.into_iter(), sums));
-        Self { tracks: tracks.collect(), first_spare, stale: Stale::default(), rules, from, last_position: 0 }
+        Self { tracks: tracks.collect(), first_spare, rules, from, last_first: 0, last_position: 0 }
     }
 
+    /// Adds the sums of some batches that are dated `tick`.
     pub fn push(&mut self, tick: Tick, span: Span, pane: &[i128]) {
         assert_eq!(pane.len(), self.rules.pane_keys().len(), "the pane was made for other rules");
-        assert!(span.first > self.last_position, "batches come in the order of the log");
-        self.last_position = span.last;
+        assert!(span.first > self.last_first, "batches come in the order of the log");
+        (self.last_first, self.last_position) = (span.first, self.last_position.max(span.last));
         self.tracks.iter_mut().for_each(|track| track.push(tick, span.first, pane));
-    }
-
-    /// Sets apart the stale records of the pane whose sums were pushed last.
-    pub fn push_stale(&mut self, tick: Tick, span: Span, pane: &Pane) {
-        self.stale.push(&self.tracks, tick, span.first, pane);
     }
 
     /// Slides every window so that it ends at `tick`.
     pub fn slide_to(&mut self, tick: Tick) {
         self.tracks.iter_mut().for_each(|track| track.slide_to(tick));
-        self.stale.slide_to(tick);
     }
 
     /// Finds the sums of a rule of `set`, if this generation has them all exactly, and begins the totals that the rule's lookbacks
@@ -128,14 +122,13 @@ impl Generation {
                 .all(|&(lookback, track)| self.tracks[track].is_zero(other, lookback, tick))
                 .then_some(())?;
         }
-        tracks.iter().for_each(|&(lookback, track)| self.stale.keep(track, lookback));
         let part = |(lookback, track): (Lookback, usize)| Part {
             lookback,
             track,
             total: self.tracks[track].keep(lookback),
             indexes: indexes.iter().copied().filter(|(sum, _)| rule.windows[*sum] == lookback).collect(),
         };
-        Some(Lookup { parts: tracks.into_iter().map(part).collect(), max_age_ticks: rule.max_age_ticks() })
+        Some(Lookup { parts: tracks.into_iter().map(part).collect() })
     }
 
     fn derive(&self, set: &Arc<RuleSet>, rule: &Rule) -> Option<Derivation> {
@@ -166,20 +159,18 @@ impl Generation {
         lacking.for_each(|through| gaps.note(Caveat::ShortLog, through));
     }
 
-    /// Adds its part of a rule's sums to `sums`, and gives its batches from the oldest that the rule reads to the newest.
-    pub fn add_to(&self, Lookup { parts, max_age_ticks }: &Lookup, sums: &mut [i128]) -> Option<Span> {
+    /// Adds its part of a rule's sums to `sums`, and says where among its batches the rule's windows lie.
+    pub fn add_to(&self, Lookup { parts }: &Lookup, sums: &mut [i128]) -> Extent {
         for Part { track, total, indexes, .. } in parts {
             for &(sum, index) in indexes {
-                let stale = self.stale.older_than(*max_age_ticks, *track).map(|it| it.sum(*total, index));
-                let counted = stale.fold(self.tracks[*track].sum(*total, index), i128::wrapping_sub);
-                sums[sum] = sums[sum].wrapping_add(counted);
+                sums[sum] = sums[sum].wrapping_add(self.tracks[*track].sum(*total, index));
             }
         }
-        let first =
-            parts.iter().filter_map(|part| self.tracks[part.track].first_position(part.total)).min()?;
-        let last_of = |part: &Part| self.tracks[part.track].first_waiting(part.total).map(|next| next - 1);
-        let last = parts.iter().map(|part| last_of(part).unwrap_or(self.last_position)).max()?;
-        (first <= last).then_some(Span { first, last })
+        parts
+            .iter()
+            .map(|part| self.tracks[part.track].extent(part.total))
+            .reduce(Extent::or)
+            .unwrap_or_default()
     }
 
     pub fn save(&self) -> (SavedGeneration, SavedReach) {
@@ -194,21 +185,16 @@ impl Generation {
         (saved, SavedReach { released, spares: spares.iter().map(Track::save_spare).collect() })
     }
 
-    pub fn save_stale(&self) -> SavedStale {
-        self.stale.save()
-    }
-
     /// `None` unless it fits a window that had come to this tick and position.
     pub fn restore(
         (saved, reach): (SavedGeneration, SavedReach),
-        stale: SavedStale,
         sets: &mut RuleSets,
         tick: Tick,
         position: u64,
     ) -> Option<Self> {
         let SavedGeneration { rules, from, tracks: panes, last_position } = saved;
         let (rules, layout) = sets.compile(&rules)?;
-        let mut generation = Self { last_position, ..Self::new(rules, from) };
+        let mut generation = Self { last_first: last_position, last_position, ..Self::new(rules, from) };
         (panes.len() == generation.first_spare && last_position <= position && from.0 < MAX_COUNT)
             .then_some(())?;
         let (tracks, spares) = generation.tracks.split_at_mut(generation.first_spare);
@@ -220,7 +206,6 @@ impl Generation {
         for track in spares {
             track.restore_spare(saved_spares.next(), &layout, tick, last_position)?;
         }
-        generation.stale = Stale::restore(stale, &generation.tracks, &layout, tick, last_position)?;
         Some(generation)
     }
 }

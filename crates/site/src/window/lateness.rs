@@ -8,7 +8,7 @@ use safezone_protocol::{Caveat, Gap, Gaps, TICK_MS, Tick};
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use super::Pane;
+use super::{Pane, Stamp};
 
 /// Once most records have been late, it takes a share of at most this to end that at once. A share that hovers about
 /// one half would otherwise change every rule's status at every beat.
@@ -51,15 +51,17 @@ impl LatenessByAge {
         self.by_age.range(max_age_ticks..).next().map_or(&self.common, |(_, lateness)| lateness)
     }
 
-    pub fn push(&mut self, tick: Tick, pane: &Pane, rules: &RuleSet) {
-        for &class in pane.stale.keys() {
-            if !self.by_age.contains_key(&class) {
-                self.by_age.insert(class, self.of(class).clone());
-            }
+    pub fn push(&mut self, stamp: Stamp, pane: &Pane, rules: &RuleSet) {
+        let tick = stamp.tick;
+        if stamp.backdated().is_some()
+            && let Some(&class) = rules.max_ages_ticks().range(..=stamp.age_ticks()).next_back()
+        {
+            self.by_age.insert(class, self.of(class).clone());
         }
         self.common.push(tick, pane.offered, rules);
         for (&age, lateness) in &mut self.by_age {
-            let (Offered { accepted, late }, stale) = (pane.offered, pane.records_older_than(age));
+            let Offered { accepted, late } = pane.offered;
+            let stale = if stamp.age_ticks() >= age { accepted } else { 0 };
             lateness.push(tick, Offered { accepted: accepted - stale, late: late + stale }, rules);
         }
     }
@@ -87,11 +89,6 @@ pub(super) struct Lateness {
 }
 
 impl Lateness {
-    /// That of a site of which only the last 10 s are known.
-    pub fn after(recent: VecDeque<(Tick, Offered)>) -> Self {
-        Self { recent, ..Self::default() }
-    }
-
     pub fn push(&mut self, tick: Tick, offered: Offered, rules: &RuleSet) {
         self.catch_up(tick, rules);
         self.recent.push_back((tick, offered));
@@ -275,7 +272,7 @@ mod tests {
         let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()', above = 1 }]").unwrap();
         let batch = safezone_rules::Batch { records: 200, weights: vec![0; 200], ..Default::default() };
         let mut lateness = LatenessByAge::default();
-        lateness.push(Tick(1), &Pane::of(&rules, &batch).with_late(50), &rules);
+        lateness.push(Stamp::new(Tick(1), None), &Pane::of(&rules, &batch).with_late(50), &rules);
         lateness.seal(Tick(1), &rules);
         assert!(lateness.common.gaps().any(|gap| gap.is_growing));
     }

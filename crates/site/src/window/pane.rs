@@ -1,28 +1,46 @@
 //! What some records add to every rule's sums.
-//!
-//! A record is **stale** if it is too old for some rules, and counts for the others. Its **class** is the greatest
-//! [`Rule::max_age_ticks`] that it is too old for. So a rule leaves out the classes from its own age up.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use safezone_protocol::{Span, Tick};
 use safezone_rules::{Batch, GroupKey, Lacking, Rule, RuleSet};
 
 use super::lateness::Offered;
 use super::rows::Rows;
-use super::{add, cells};
+use super::{Stamp, add, cells};
 
-/// The sums of one or more batches, for one rule set.
+/// The sums of one or more batches that have the same date, for one rule set.
 #[derive(Clone, Debug, Default)]
 pub struct Pane {
-    /// One for each of [`RuleSet::pane_keys`]. They include the stale records.
+    /// One for each of [`RuleSet::pane_keys`].
     pub(super) sums: Vec<i128>,
-    /// One for each of [`RuleSet::groupings`]; or none at all. They lack the stale records.
+    /// One for each of [`RuleSet::groupings`]; or none at all.
     pub(super) keyed: Vec<Rows>,
-    /// The stale records, by class.
-    pub(super) stale: BTreeMap<u64, Self>,
+    /// Their date, unless that is their arrival.
+    pub(super) dated: Option<Tick>,
     pub(super) offered: Offered,
     /// One for each required field; or none at all, if only the sums are known.
     pub(super) lacking: Vec<Lacking>,
+}
+
+/// The batches that came in one tick, added up by date. Each pane has its first and last batch, and they are in the order
+/// of the first.
+#[derive(Debug, Default)]
+pub struct PanesByDate(Vec<(Span, Pane)>);
+
+impl PanesByDate {
+    /// Adds the batch at this position, which is later than the others.
+    pub fn add(&mut self, position: u64, pane: Pane) {
+        match self.0.iter_mut().rfind(|(_, known)| known.dated == pane.dated) {
+            Some((span, known)) => {
+                span.last = position;
+                known.add(&pane);
+            }
+            None => self.0.push((Span { first: position, last: position }, pane)),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Span, &Pane)> {
+        self.0.iter().map(|(span, pane)| (*span, pane))
+    }
 }
 
 impl Pane {
@@ -52,6 +70,17 @@ impl Pane {
         self
     }
 
+    /// Dates it before its arrival.
+    #[must_use]
+    pub fn dated(self, dated: Option<Tick>) -> Self {
+        Self { dated, ..self }
+    }
+
+    /// Its ticks, if it came at this one.
+    pub fn stamp(&self, tick: Tick) -> Stamp {
+        Stamp::new(tick, self.dated)
+    }
+
     /// Adds the pane of later records, which was made for the same rules.
     pub fn add(&mut self, other: &Self) {
         add(&mut self.sums, &other.sums);
@@ -60,23 +89,12 @@ impl Pane {
         self.lacking.extend(other.lacking.iter().skip(self.lacking.len()));
         self.keyed.iter_mut().zip(&other.keyed).for_each(|(rows, more)| rows.append(more));
         self.keyed.extend(other.keyed.iter().skip(self.keyed.len()).cloned());
-        for (&class, more) in &other.stale {
-            self.stale.entry(class).and_modify(|known| known.add(more)).or_insert_with(|| more.clone());
-        }
-    }
-
-    /// How many of its records are too old for a rule with this greatest age.
-    pub fn records_older_than(&self, max_age_ticks: u64) -> u64 {
-        self.stale.range(max_age_ticks..).map(|(_, stale)| stale.offered.accepted).sum()
     }
 
     /// The sums of the only rule of the set that it was made for: those of one group, if the rule is keyed.
     pub(crate) fn sums_of(&self, rule: &Rule, group: Option<&GroupKey>) -> Vec<i128> {
         let Some(group) = group else {
-            let stale =
-                |index: usize| self.stale.range(rule.max_age_ticks()..).map(move |(_, it)| it.sums[index]);
-            let sum = |&index: &usize| stale(index).fold(self.sums[index], i128::wrapping_sub);
-            return rule.pane_indexes.iter().map(sum).collect();
+            return rule.pane_indexes.iter().map(|&index| self.sums[index]).collect();
         };
         let Some(rows) = self.keyed.first() else { return vec![0; rule.windows.len()] };
         let mut total = vec![0i128; rows.grouping.width()];
@@ -92,35 +110,18 @@ impl Pane {
 
     /// The memory that its sums by key take.
     pub fn keyed_bytes(&self) -> usize {
-        self.keyed.iter().map(Rows::bytes).chain(self.stale.values().map(Self::keyed_bytes)).sum()
+        self.keyed.iter().map(Rows::bytes).sum()
     }
 
     /// Stops keeping rows once they are beyond `max_bytes`.
     fn sum(rules: &RuleSet, batch: &Batch, max_bytes: usize) -> Self {
-        let mut pane = Self { lacking: rules.lacking(batch), ..Self::without_rows(rules, batch) };
-        let max_ages = if batch.ages.is_empty() { BTreeSet::new() } else { rules.max_ages_ticks() };
-        let class_of = |age: u64| max_ages.range(..age).next_back().copied();
-        pane.add_rows(rules, &batch.with_ages(|age| class_of(age).is_none()), max_bytes);
-        for class in BTreeSet::from_iter(batch.ages.iter().filter_map(|&age| class_of(age.into()))) {
-            let records = batch.with_ages(|age| class_of(age) == Some(class));
-            let mut stale = Self::without_rows(rules, &records);
-            stale.add_rows(rules, &records, max_bytes.saturating_sub(pane.keyed_bytes()));
-            pane.stale.insert(class, stale);
-        }
-        pane
-    }
-
-    fn without_rows(rules: &RuleSet, batch: &Batch) -> Self {
-        let mut pane = Self::from(vec![0; rules.pane_keys().len()]);
+        let mut pane = Self { lacking: rules.lacking(batch), ..Self::from(vec![0; rules.pane_keys().len()]) };
         pane.offered.accepted = batch.input() as u64;
         rules.accumulate(batch, &mut pane.sums);
-        pane
-    }
-
-    fn add_rows(&mut self, rules: &RuleSet, batch: &Batch, max_bytes: usize) {
         for grouping in rules.groupings() {
-            self.keyed.push(Rows::of(grouping, batch, max_bytes.saturating_sub(self.keyed_bytes())));
+            pane.keyed.push(Rows::of(grouping, batch, max_bytes.saturating_sub(pane.keyed_bytes())));
         }
+        pane
     }
 }
 

@@ -16,16 +16,18 @@ pub(super) struct Panes {
     /// How many chunks have left the front of the queue.
     released: u64,
     scratch: Vec<u8>,
+    /// The tick of the newest pane that it has ever had.
+    newest: Option<Tick>,
 }
 
-/// Whole panes. Each is its tick and first position, less the chunk's, and then its sums.
+/// Whole panes, in the order of their ticks. Each is its tick and position, less the chunk's, and then its sums as a string of bytes.
 #[derive(Clone, Debug)]
 struct Chunk {
     base: Head,
     bytes: Vec<u8>,
 }
 
-/// The tick that a pane ends with, and the position of its first batch.
+/// The tick that a pane ends with, and the position of the first batch that is in it or in any later pane.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Head {
     pub tick: Tick,
@@ -40,13 +42,15 @@ pub(super) struct Cursor {
 }
 
 impl Panes {
+    /// Whether a pane of this tick would come after all that it has had.
+    pub fn ends_before(&self, tick: Tick) -> bool {
+        self.newest < Some(tick)
+    }
+
     /// Appends a pane, and says where it lies.
     pub fn push(&mut self, head: Head, sums: &[i128]) -> Cursor {
-        const MAX_HEAD_BYTES: usize = 20;
-        self.scratch.clear();
-        for &sum in sums {
-            varint::put_signed(&mut self.scratch, sum);
-        }
+        const MAX_HEAD_BYTES: usize = 24;
+        self.pack(sums);
         let needed = self.scratch.len() + MAX_HEAD_BYTES;
         if self.chunks.back().is_none_or(|chunk| chunk.bytes.capacity() - chunk.bytes.len() < needed) {
             let bytes = Vec::with_capacity(MIN_CHUNK_BYTES.max(needed * MIN_PANES_PER_CHUNK));
@@ -55,10 +59,50 @@ impl Panes {
         let last = self.chunks.len() - 1;
         let chunk = &mut self.chunks[last];
         let cursor = Cursor { chunk: self.released + last as u64, offset: chunk.bytes.len() };
-        varint::put(&mut chunk.bytes, head.tick.0 - chunk.base.tick.0);
-        varint::put(&mut chunk.bytes, head.position - chunk.base.position);
-        chunk.bytes.extend_from_slice(&self.scratch);
+        put(&mut chunk.bytes, chunk.base, head, &self.scratch);
+        self.newest = self.newest.max(Some(head.tick));
         cursor
+    }
+
+    /// Adds the sums of new batches to the pane of `head.tick`, which is begun if there is none. `head.position` counts only
+    /// if no later pane is here. Every cursor must be [found](Self::find) again afterwards.
+    pub fn insert(&mut self, head: Head, sums: &[i128]) {
+        let Some((at, next)) = self.find(head.tick) else {
+            self.push(head, sums);
+            return;
+        };
+        let (head, mut sums) = (Head { position: next.position, ..head }, sums.to_vec());
+        let (mut index, mut replaced) = (self.index(at), at.offset..at.offset);
+        if next.tick == head.tick {
+            self.apply(at, &mut sums, i128::wrapping_add);
+            replaced.end = self.chunks[index].read(at.offset).map_or(at.offset, |(.., end)| end);
+        } else if at.offset == 0 && index > 0 {
+            // Nothing in a chunk is older than its base.
+            index -= 1;
+            replaced = self.chunks[index].bytes.len()..self.chunks[index].bytes.len();
+        } else if at.offset == 0 {
+            self.chunks.push_front(Chunk { base: head, bytes: Vec::new() });
+        }
+        self.pack(&sums);
+        let (chunk, mut pane) = (&mut self.chunks[index], Vec::new());
+        put(&mut pane, chunk.base, head, &self.scratch);
+        chunk.bytes.reserve_exact(pane.len().saturating_sub(replaced.len()));
+        chunk.bytes.splice(replaced, pane);
+    }
+
+    /// The first pane that ends with this tick or a later one.
+    pub fn find(&self, tick: Tick) -> Option<(Cursor, Head)> {
+        let first = self.chunks.partition_point(|chunk| chunk.base.tick < tick).saturating_sub(1);
+        for (chunk, number) in self.chunks.range(first..).zip(self.released + first as u64..) {
+            let mut offset = 0;
+            while let Some((head, _, end)) = chunk.read(offset) {
+                if head.tick >= tick {
+                    return Some((Cursor { chunk: number, offset }, head));
+                }
+                offset = end;
+            }
+        }
+        None
     }
 
     /// Combines each of `totals` with its sum in the pane at `at`, and gives the pane after it, if there is one.
@@ -69,15 +113,15 @@ impl Panes {
         totals: &mut [i128],
         combine: impl Fn(i128, i128) -> i128,
     ) -> Option<(Cursor, Head)> {
-        let (_, mut bytes) = self.read(at)?;
+        let index = self.index(at);
+        let (_, mut bytes, end) = self.chunks.get(index)?.read(at.offset)?;
         for total in totals {
             *total = combine(*total, varint::take_signed(&mut bytes).expect("a pane holds every sum"));
         }
-        let next = match bytes.len() {
-            0 => Cursor { chunk: at.chunk + 1, offset: 0 },
-            left => Cursor { offset: self.chunk(at)?.bytes.len() - left, ..at },
-        };
-        self.read(next).map(|(head, _)| (next, head))
+        match self.chunks[index].read(end) {
+            Some((head, ..)) => Some((Cursor { offset: end, ..at }, head)),
+            None => Some((Cursor { chunk: at.chunk + 1, offset: 0 }, self.chunks.get(index + 1)?.base)),
+        }
     }
 
     /// Frees the chunks before `oldest`, or all of them if no pane is needed.
@@ -87,15 +131,30 @@ impl Panes {
         }
     }
 
-    fn chunk(&self, at: Cursor) -> Option<&Chunk> {
-        self.chunks.get(usize::try_from(at.chunk - self.released).ok()?)
+    fn index(&self, at: Cursor) -> usize {
+        usize::try_from(at.chunk - self.released).expect("a cursor is of a chunk that is held")
     }
 
-    fn read(&self, at: Cursor) -> Option<(Head, &[u8])> {
-        let chunk = self.chunk(at)?;
-        let mut bytes = &chunk.bytes[at.offset..];
-        let tick = chunk.base.tick + varint::take(&mut bytes)?;
-        let position = chunk.base.position + varint::take(&mut bytes)?;
-        Some((Head { tick, position }, bytes))
+    fn pack(&mut self, sums: &[i128]) {
+        self.scratch.clear();
+        sums.iter().for_each(|&sum| varint::put_signed(&mut self.scratch, sum));
     }
+}
+
+impl Chunk {
+    /// The pane at this offset: its head, its sums, and where it ends.
+    #[inline]
+    fn read(&self, offset: usize) -> Option<(Head, &[u8], usize)> {
+        let mut bytes = &self.bytes[offset..];
+        let tick = self.base.tick + varint::take(&mut bytes)?;
+        let position = self.base.position + varint::take(&mut bytes)?;
+        let sums = varint::take_bytes(&mut bytes)?;
+        Some((Head { tick, position }, sums, self.bytes.len() - bytes.len()))
+    }
+}
+
+fn put(out: &mut Vec<u8>, base: Head, head: Head, sums: &[u8]) {
+    varint::put(out, head.tick.0 - base.tick.0);
+    varint::put(out, head.position - base.position);
+    varint::put_bytes(out, sums);
 }

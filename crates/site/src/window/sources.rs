@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use safezone_protocol::{Caveat, Span, Tick};
+use safezone_protocol::{Caveat, Tick};
 use safezone_rules::Rule;
 
 use super::generation::{Generation, Lookup};
 use super::track::Shortfall;
-use super::{UnseenGaps, Window};
+use super::{Extent, UnseenGaps, Window};
 
 /// How one rule's window is put together.
 #[derive(Clone, Debug, Default)]
@@ -33,10 +33,10 @@ struct Found {
 }
 
 impl Window {
-    /// Adds up a rule's sums, and gives the batches that they are of.
-    pub(super) fn add_up(&self, sources: &Sources, sums: &mut [i128]) -> Option<Span> {
-        let spans = self.parts(sources).filter_map(|(generation, lookup)| generation.add_to(lookup, sums));
-        spans.reduce(|newer, older| Span { first: older.first, last: newer.last })
+    /// Adds up a rule's sums, and says where in the log its windows lie.
+    pub(super) fn add_up(&self, sources: &Sources, sums: &mut [i128]) -> Extent {
+        let extents = self.parts(sources).map(|(generation, lookup)| generation.add_to(lookup, sums));
+        extents.fold(Extent::default(), Extent::and)
     }
 
     /// What a rule's sources cannot say at the present tick.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::lookback::{Edges, can_use_panes_of, first_tick, round_up};
 use super::panes::{Cursor, Head, Panes};
 use super::saved_parts::PaneLayout;
-use super::{Lookback, add};
+use super::{Extent, Lookback, add};
 use crate::varint;
 
 #[derive(Clone, Debug)]
@@ -28,6 +28,8 @@ struct Total {
     sums: Vec<i128>,
     /// The next pane to come in, once the offset has passed.
     waiting: Option<(Cursor, Head)>,
+    /// The tick that ends the newest pane that has come in.
+    entered_through: Option<Tick>,
     /// The next pane to leave.
     oldest: Option<(Cursor, Head)>,
     /// The tick that ends the newest pane that has left, or that was gone before this total was begun.
@@ -75,16 +77,12 @@ impl Track {
             lookback,
             sums: vec![0; sums],
             waiting: None,
+            entered_through: None,
             oldest: None,
             left_through: None,
         };
         let totals = lookbacks.map(total).collect();
         Self { step_ticks, open: None, panes: Panes::default(), totals, released_through: None }
-    }
-
-    /// A track with the same totals, and no panes.
-    pub fn emptied(&self) -> Self {
-        Self::new(self.step_ticks, self.totals.iter().map(|total| total.lookback), self.totals[0].sums.len())
     }
 
     /// The number of the total over a lookback, if this track keeps one.
@@ -114,7 +112,8 @@ impl Track {
         while let Some((cursor, _)) = waiting.filter(|_| lookback.offset_ticks == 0) {
             waiting = self.panes.apply(cursor, &mut sums, i128::wrapping_add);
         }
-        self.totals.push(Total { lookback, sums, waiting, oldest, left_through: self.released_through });
+        let (entered_through, left_through) = (None, self.released_through);
+        self.totals.push(Total { lookback, sums, waiting, entered_through, oldest, left_through });
         self.totals.len() - 1
     }
 
@@ -126,24 +125,47 @@ impl Track {
         left_through.map(|left| left + margin).filter(|left| !Edges::of(lookback, tick).has_left(*left))
     }
 
-    /// Adds the sums of batches of `tick`, of which the first has this position.
+    /// Adds the sums of batches that are dated `tick`. The first has this position, which is later than that of any other push.
     pub fn push(&mut self, tick: Tick, position: u64, pane: &[i128]) {
         let head = Head { tick: round_up(tick, self.step_ticks), position };
+        if Some(head.tick) <= self.released_through {
+            return;
+        }
         self.close_through(head.tick - 1);
         match &mut self.open {
-            Some((_, sums)) => add(sums, pane),
+            Some((open, sums)) if open.tick == head.tick => add(sums, pane),
+            &mut Some((open, _)) => self.insert(Head { position: open.position, ..head }, pane),
+            None if !self.panes.ends_before(head.tick) => self.insert(head, pane),
             None if self.step_ticks == 1 => self.append(head, pane),
             None => self.open = Some((head, pane.to_vec())),
+        }
+    }
+
+    /// Adds to a pane that is not the newest, or is closed. Each total is left as if that had always been there.
+    fn insert(&mut self, head: Head, pane: &[i128]) {
+        self.panes.insert(head, pane);
+        let found_again = |cursor: Option<(Cursor, Head)>, is_ahead: bool| {
+            let ticks = cursor.map(|(_, head)| head.tick).into_iter().chain(is_ahead.then_some(head.tick));
+            self.panes.find(ticks.min()?)
+        };
+        for Total { lookback, sums, waiting, entered_through, oldest, left_through } in &mut self.totals {
+            let is_to_leave = Some(head.tick) > *left_through;
+            let is_to_enter = is_to_leave && lookback.offset_ticks > 0 && Some(head.tick) > *entered_through;
+            if is_to_leave && !is_to_enter {
+                add(sums, pane);
+            }
+            (*waiting, *oldest) = (found_again(*waiting, is_to_enter), found_again(*oldest, is_to_leave));
         }
     }
 
     /// Slides every window so that it ends at `tick`.
     pub fn slide_to(&mut self, tick: Tick) {
         self.close_through(tick);
-        for Total { lookback, sums, waiting, oldest, left_through } in &mut self.totals {
+        for Total { lookback, sums, waiting, entered_through, oldest, left_through } in &mut self.totals {
             let edges = Edges::of(*lookback, tick);
-            while let Some((cursor, _)) = waiting.filter(|(_, pane)| edges.has_entered(pane.tick)) {
+            while let Some((cursor, pane)) = waiting.filter(|(_, pane)| edges.has_entered(pane.tick)) {
                 *waiting = self.panes.apply(cursor, sums, i128::wrapping_add);
+                *entered_through = Some(pane.tick);
             }
             // A pane that is longer than the lookback's step leaves with its first tick, so that no record counts for too long.
             let has_left = |pane: &Head| edges.has_left(first_tick(pane.tick, self.step_ticks));
@@ -168,17 +190,14 @@ impl Track {
         }
     }
 
-    /// The position of the oldest batch that has not left a total's window.
-    pub fn first_position(&self, total: usize) -> Option<u64> {
-        let closed = self.totals[total].oldest.map(|(_, head)| head);
-        closed.or(self.open.as_ref().map(|(head, _)| *head)).map(|head| head.position)
-    }
-
-    /// The position of the oldest batch that has yet to enter a total's window, since its offset has not passed.
-    pub fn first_waiting(&self, total: usize) -> Option<u64> {
-        let Total { waiting, lookback, .. } = self.totals[total];
-        let open = self.open.as_ref().filter(|_| lookback.offset_ticks > 0).map(|(head, _)| *head);
-        waiting.map(|(_, head)| head).or(open).map(|head| head.position)
+    /// Where among its batches a total's window lies.
+    pub fn extent(&self, total: usize) -> Extent {
+        let (total, open) = (&self.totals[total], self.open.as_ref().map(|(head, _)| head.position));
+        let position = |closed: Option<(Cursor, Head)>| closed.map(|(_, head)| head.position).or(open);
+        Extent {
+            first: position(total.oldest),
+            waiting: position(total.waiting).filter(|_| total.lookback.offset_ticks > 0),
+        }
     }
 
     /// Whether one sum is zero in every pane that a lookback has yet to leave behind at `tick`.
@@ -272,7 +291,7 @@ impl Track {
         position: u64,
     ) -> Option<()> {
         let newest = round_up(tick, self.step_ticks);
-        let in_order = panes.is_sorted_by(|a, b| a.until <= b.until && a.first < b.first);
+        let in_order = panes.is_sorted_by(|a, b| a.until <= b.until && a.first <= b.first);
         (in_order && panes.iter().all(|pane| pane.until <= newest && pane.first <= position)).then_some(())?;
         let (mut saved, mut sums) = (vec![0; layout.width], self.totals[0].sums.clone());
         for pane in panes {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use maintenance::{Retention, STATE_FILE, own_rules};
-use safezone_protocol::Epoch;
+use safezone_protocol::{Epoch, Now, Tick};
 use safezone_rules::RuleSet;
 
 use self::checkpoints::Checkpoints;
@@ -29,6 +29,7 @@ use crate::log::{Log, Segment};
 use crate::sequencer::{Ack, CATCH_UP_TICKS, Unsynced};
 use crate::shared::Shared;
 use crate::state::StateFile;
+use crate::window::{FRESH_TICKS, Pane, Stamp};
 use crate::{files, lock, reserve_file};
 
 /// How often an idle writer does its maintenance, and how often a task that failed is tried again.
@@ -194,10 +195,9 @@ impl Writer {
         for stale in batches.extract_if(.., |batch| !Arc::ptr_eq(&batch.rules, rules)) {
             stale.answer(Err(Refusal::RulesChanged));
         }
-        let mut pane = std::mem::take(&mut batches.first_mut()?.pane);
-        batches[1..].iter().for_each(|batch| pane.add(&batch.pane));
-        self.shared.metrics.records_late.inc_by(pane.records_older_than(0));
-        Some(BatchGroup { stamp: core.sequencer.stamp(now, batches.len() as u64, pane), batches })
+        let tick = core.sequencer.open_tick();
+        let panes = Vec::from_iter(batches.iter_mut().map(|batch| batch.date(now, tick)));
+        (!panes.is_empty()).then(|| BatchGroup { stamp: core.sequencer.stamp(now, panes), batches })
     }
 
     fn write(&mut self, BatchGroup { stamp, batches }: BatchGroup) {
@@ -228,7 +228,13 @@ impl Writer {
     fn acknowledge(&mut self, ack: Ack, batches: Vec<Submission>) {
         let metrics = &self.shared.metrics;
         for (batch, position) in batches.into_iter().zip(ack.span.first..) {
-            let receipt = Receipt { accepted: batch.accepted, flaws: batch.flaws, tick: ack.tick, position };
+            let receipt = Receipt {
+                accepted: batch.accepted,
+                flaws: batch.flaws,
+                age_ticks: batch.age_ticks,
+                tick: ack.tick,
+                position,
+            };
             if let Some(key) = batch.key {
                 self.keys.insert(key, receipt);
                 self.keys.shippers.note(key, receipt, batch.digest);
@@ -266,12 +272,21 @@ impl Writer {
 }
 
 impl Submission {
+    /// Works out its age, as it gets the stamp `tick`, and gives its pane with that date.
+    fn date(&mut self, now: Now, tick: Tick) -> Pane {
+        let own = self.time_steady_ms.map(|ms| Tick::at(u64::try_from(ms + now.offset_ms()).unwrap_or(0)));
+        let stamp = Stamp::new(tick, own.filter(|own| now.tick().since(*own) >= FRESH_TICKS));
+        self.age_ticks = stamp.age_ticks().try_into().unwrap_or(u32::MAX);
+        std::mem::take(&mut self.pane).dated((self.age_ticks > 0).then(|| tick - u64::from(self.age_ticks)))
+    }
+
     fn logged(&self) -> Logged<'_> {
         Logged {
             key: self.key,
             digest: self.digest,
             accepted: self.accepted,
             flaws: self.flaws,
+            age_ticks: self.age_ticks,
             columns: &self.columns,
         }
     }

@@ -77,7 +77,7 @@ struct Survey {
 impl LogFile {
     /// A file of which nothing can be read is refused, or it would pass for a quiet site.
     pub fn open(path: &Path, layout: &Layout, rules: &RuleSet, decoder: &Arc<Decoder>) -> Result<Self> {
-        let max_age_ms = rules.freshness().map_or(u64::MAX, |freshness| freshness.max_age_ms);
+        let max_age_ms = rules.max_age_ms().unwrap_or(u64::MAX);
         let open = |near_unix_ms| Reader::open(path, layout, decoder, near_unix_ms);
         let (mut near_unix_ms, mut survey) = (0, Survey::of(open(0)?, max_age_ms)?);
         // A first time with no zone may be in the hour that comes twice. Read wrongly, the log jumps back or has a hole.
@@ -242,8 +242,7 @@ fn select(batch: &Batch, records: &[usize]) -> Batch {
     let columns = batch.columns.iter().map(|column| records.iter().map(|&record| column[record]).collect());
     let dictionaries = vec![Default::default(); batch.dictionaries.len()];
     let weights = records.iter().filter_map(|&record| batch.weights.get(record).copied()).collect();
-    let mut selected =
-        Batch { records: records.len(), columns: columns.collect(), dictionaries, weights, ages: Vec::new() };
+    let mut selected = Batch { records: records.len(), columns: columns.collect(), dictionaries, weights };
     for ((column, texts), all) in
         selected.columns.iter_mut().zip(&mut selected.dictionaries).zip(&batch.dictionaries)
     {

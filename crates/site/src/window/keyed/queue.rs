@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::open_sums::OpenSums;
 use crate::window::lookback::{Edges, round_up};
-use crate::window::{Lookback, cells};
+use crate::window::{Extent, Lookback, cells};
 
 /// A queue's panes lie in about this many slabs.
 const SLABS: usize = 128;
@@ -50,7 +50,7 @@ struct Column {
 pub(super) struct KeyedPane {
     /// The tick that it ends with.
     pub until: Tick,
-    /// The position of its first batch. A cut thus names the batches of the very panes that it adds up.
+    /// The position of the first batch that is in it or in any later pane. A cut thus names the batches of the very panes that it adds up.
     pub first_batch: u64,
     /// A sum's place in the queue, and its [`cells`] by slot. A sum that is zero for all is left out, and one may come twice.
     pub sums: Vec<(usize, Bytes)>,
@@ -97,17 +97,15 @@ impl Queue {
         })
     }
 
-    /// The position of the oldest batch that has not left its window at `tick`.
-    pub fn first_batch(&self, tick: Tick) -> Option<u64> {
-        self.oldest(tick).map(|(_, position)| position)
-    }
-
-    /// The position of the oldest batch that has yet to enter its window at `tick`.
-    pub fn first_waiting(&self, tick: Tick) -> Option<u64> {
+    /// Where among its batches its window lies at `tick`.
+    pub fn extent(&self, tick: Tick) -> Extent {
         let edges = Edges::of(self.lookback, tick);
         let closed = self.panes.get(self.panes.partition_point(|pane| edges.has_entered(pane.until)));
         let open = self.open_until.filter(|until| !edges.has_entered(*until)).map(|_| self.open_batch);
-        closed.map(|pane| pane.first_batch).or(open)
+        Extent {
+            first: self.oldest(tick).map(|(_, position)| position),
+            waiting: closed.map(|pane| pane.first_batch).or(open),
+        }
     }
 
     fn oldest(&self, tick: Tick) -> Option<(Tick, u64)> {
@@ -153,7 +151,7 @@ impl Queue {
         }
     }
 
-    /// Makes [`Self::add`] add to the pane that holds `tick`, for batches from this position on.
+    /// Lets the pane that holds `tick` grow, for batches from this position on. No pane is later.
     pub fn open_at(&mut self, tick: Tick, position: u64) {
         let until = Some(round_up(tick, self.step_ticks));
         if self.open_until != until {
@@ -163,31 +161,37 @@ impl Queue {
         self.open_batch = self.open_batch.min(position);
     }
 
-    /// Where the growing pane takes the sum at this place.
-    pub fn open_sums(&mut self, place: usize) -> &mut OpenSums {
-        &mut self.columns[place].uncounted
-    }
-
-    /// Adds to some slots' sums at this place.
-    #[inline]
-    pub fn add(&mut self, place: usize, terms: impl IntoIterator<Item = (usize, i128)>) {
-        let open = self.open_sums(place);
-        terms.into_iter().for_each(|(slot, value)| open.add(slot, value));
-    }
-
-    /// Adds to a slot's sum in the pane that holds an earlier `tick`, unless that has left.
-    pub fn add_late(&mut self, tick: Tick, place: usize, slot: usize, value: i128) {
+    /// Makes sure of a pane that holds `tick`, however early that is, for batches that are newer than all the others.
+    pub fn make_pane(&mut self, tick: Tick, position: u64) {
         let until = round_up(tick, self.step_ticks);
-        if self.open_until == Some(until) {
-            self.add(place, [(slot, value)]);
-        } else if let Ok(index) = self.panes.binary_search_by_key(&until, |pane| pane.until)
-            && value != 0
+        if self.open_until.or(self.panes.back().map(|pane| pane.until)) < Some(until) {
+            self.open_at(tick, position);
+        } else if self.open_until != Some(until)
+            && let Err(index) = self.panes.binary_search_by_key(&until, |pane| pane.until)
         {
-            let packed = cells::to_bytes([(slot, value)].into_iter());
+            let first_batch = self.panes.get(index).map_or(self.open_batch, |next| next.first_batch);
+            self.panes.insert(index, KeyedPane { until, first_batch, sums: Vec::new() });
+            self.entered += usize::from(index < self.entered);
+        }
+    }
+
+    /// Where the growing pane takes the sum at this place, if that pane holds `tick`.
+    pub fn open_sums(&mut self, tick: Tick, place: usize) -> Option<&mut OpenSums> {
+        (self.open_until == Some(round_up(tick, self.step_ticks))).then(|| &mut self.columns[place].uncounted)
+    }
+
+    /// Adds to some slots' sums at this place, in the pane that holds `tick`, unless that has left.
+    #[inline]
+    pub fn add(&mut self, tick: Tick, place: usize, terms: impl IntoIterator<Item = (usize, i128)>) {
+        let until = round_up(tick, self.step_ticks);
+        if let Some(open) = self.open_sums(tick, place) {
+            terms.into_iter().for_each(|(slot, value)| open.add(slot, value));
+        } else if let Ok(index) = self.panes.binary_search_by_key(&until, |pane| pane.until) {
+            let packed = cells::sort_to_bytes(Vec::from_iter(terms));
             if index < self.entered {
                 self.columns[place].add(&packed);
             }
-            self.panes[index].sums.push((place, packed));
+            self.panes[index].add(place, packed);
         }
     }
 
@@ -226,9 +230,10 @@ impl Queue {
     /// Takes over the panes of a queue that began where this one ends. `slots` gives the slot here for each there.
     pub fn append(&mut self, newer: &Self, slots: &[Option<usize>]) {
         for pane in newer.panes() {
-            self.open_at(pane.until, pane.first_batch);
+            self.make_pane(pane.until, pane.first_batch);
             for (place, packed) in &pane.sums {
-                self.add(*place, cells::iter(packed).filter_map(|(slot, value)| Some((slots[slot]?, value))));
+                let terms = cells::iter(packed).filter_map(|(slot, value)| Some((slots[slot]?, value)));
+                self.add(pane.until, *place, terms);
             }
         }
     }
@@ -338,6 +343,18 @@ impl Queue {
 impl KeyedPane {
     fn bytes(&self) -> usize {
         self.sums.iter().map(|(_, cells)| cells.len()).sum()
+    }
+
+    /// Takes more cells of a sum. Parts of about one size are joined, so that a pane that grows long after it has closed has
+    /// few of them, and yet no cell is copied often.
+    fn add(&mut self, place: usize, mut packed: Bytes) {
+        while let Some(last) = self.sums.iter().rposition(|(its, _)| *its == place)
+            && self.sums[last].1.len() <= 2 * packed.len()
+        {
+            let (_, earlier) = self.sums.remove(last);
+            packed = cells::sort_to_bytes(cells::iter(&earlier).chain(cells::iter(&packed)).collect());
+        }
+        self.sums.extend((!packed.is_empty()).then_some((place, packed)));
     }
 
     /// A pane with these cells for each sum.

@@ -26,7 +26,7 @@ pub(super) struct Waiter {
     /// The first tick whose window lacks none of its records from before.
     pub whole_from: Tick,
     pub records: u64,
-    /// The tick of its last record.
+    /// The date of its newest record.
     pub last: Tick,
     /// Oldest first.
     pub sums: Vec<WaitingSum>,
@@ -77,16 +77,17 @@ impl Waiter {
         Self { whole_from, records: 0, last: Tick(0), sums: Vec::new() }
     }
 
-    /// Adds some records of `tick`, and what they add to each sum by its key. It forgets the sums that have left the window.
+    /// Adds some records that are dated `tick`, and what they add to each sum by its key. It forgets the sums that have left the window.
     pub fn add(&mut self, tick: Tick, records: u64, sums: &[(u64, i128)], has_left: impl Fn(Tick) -> bool) {
         self.sums.drain(..self.sums.partition_point(|sum| has_left(sum.tick)));
-        (self.records, self.last) = (self.records.saturating_add(records), tick);
-        let known = self.sums.partition_point(|sum| sum.tick < tick)..self.sums.len();
+        (self.records, self.last) = (self.records.saturating_add(records), self.last.max(tick));
+        let known = self.sums.partition_point(|sum| sum.tick < tick)
+            ..self.sums.partition_point(|sum| sum.tick <= tick);
         self.sums.reserve_exact(if self.sums.is_empty() { sums.len() } else { 0 });
         for &(sum_key, value) in sums {
             match self.sums[known.clone()].iter_mut().find(|sum| sum.sum_key == sum_key) {
                 Some(sum) => sum.value = sum.value.wrapping_add(value),
-                None => self.sums.push(WaitingSum { tick, sum_key, value }),
+                None => self.sums.insert(known.end, WaitingSum { tick, sum_key, value }),
             }
         }
     }

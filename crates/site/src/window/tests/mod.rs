@@ -1,8 +1,8 @@
+mod backlogs;
 mod floods;
 mod groups;
 mod large;
 mod short_log;
-mod stale;
 
 use std::collections::BTreeMap;
 
@@ -34,12 +34,14 @@ fn try_rules(rules: &[(&str, u64, &str)]) -> Result<RuleSet, ConfigError> {
 struct Site {
     window: Window,
     log: Vec<(Tick, Batch)>,
+    /// The date of each batch.
+    dates: Vec<Tick>,
     tick: Tick,
 }
 
 impl Site {
     fn new(rules: Arc<RuleSet>) -> Self {
-        Self { window: Window::new(rules, LogId(1)), log: Vec::new(), tick: Tick(900_000) }
+        Self { window: Window::new(rules, LogId(1)), log: Vec::new(), dates: Vec::new(), tick: Tick(900_000) }
     }
 
     fn take(&mut self, key: &str, value: i64) {
@@ -52,10 +54,12 @@ impl Site {
             records: 1,
             columns,
             dictionaries: vec![[key].into_iter().collect()],
-            ages: Vec::from_iter((age > 0).then_some(age)),
             ..Batch::default()
         };
         let (position, pane) = (self.log.len() as u64 + 1, Pane::of(self.window.rules(), &batch));
+        let dated = self.tick - u64::from(age);
+        let pane = pane.dated((age > 0).then_some(dated));
+        self.dates.push(dated);
         self.window.push_pane(self.tick, Span { first: position, last: position }, &pane);
         self.log.push((self.tick, batch));
     }
@@ -73,7 +77,9 @@ impl Site {
             fill.gaps.note(Caveat::ShortLog, oldest.min(ticks.end) - 1);
         }
         for ((tick, batch), position) in self.log.iter().zip(1..).filter(|((t, _), _)| ticks.contains(t)) {
-            fill.push(*tick, Span { first: position, last: position }, &Pane::of(fill.rules(), batch));
+            let pane =
+                Pane::of(fill.rules(), batch).dated(Some(self.dates[usize::try_from(position).unwrap() - 1]));
+            fill.push(*tick, Span { first: position, last: position }, &pane);
         }
         Some(fill)
     }
@@ -97,10 +103,7 @@ impl Site {
     fn sum_afresh(&self, rules: &RuleSet, rule: &Rule) -> BTreeMap<GroupKey, Vec<i128>> {
         let mut groups = BTreeMap::new();
         let span = rule.span_at(self.tick.0);
-        for (tick, batch) in self.log.iter().filter(|(tick, _)| tick.0 >= span.start) {
-            if batch.ages.iter().any(|&age| rule.windows.iter().any(|it| it.ticks < age.into())) {
-                continue;
-            }
+        for (tick, (_, batch)) in self.dates.iter().zip(&self.log).filter(|(tick, _)| tick.0 >= span.start) {
             let mut add = |key: GroupKey, row: &[i128]| {
                 let sums = groups.entry(key).or_insert_with(|| vec![0; row.len()]);
                 for ((sum, more), lookback) in sums.iter_mut().zip(row).zip(&rule.windows) {
@@ -120,15 +123,22 @@ impl Site {
     fn seal(&mut self) -> SealedTick {
         let schedule = Schedule::for_lease(self.window.rules().lease_ms());
         let sealed = self.window.seal(self.tick, |rule, tick| schedule.seals_groups_at(rule, tick));
-        let caveats = sealed.caveats();
+        let caveats = causes(&sealed);
         for (index, rule) in sealed.rules.rules().iter().enumerate() {
             let caveat = caveats.iter().find(|(other, _)| *other == index).map(|(_, caveat)| caveat);
             if caveat.is_some_and(|caveat| *caveat != Caveat::TooManyGroups) {
                 continue;
             }
-            let start = self.log.partition_point(|(tick, _)| tick.0 < rule.span_at(self.tick.0).start);
-            let end = self.log.partition_point(|(tick, _)| tick.0 < rule.span_at(self.tick.0).end);
+            let reach = rule.span_at(self.tick.0);
+            let start = self.dates.iter().take_while(|tick| tick.0 < reach.start).count();
+            let backdated = self.dates.iter().zip(&self.log).rposition(|(dated, (tick, _))| dated < tick);
+            let entered = self.dates.iter().take_while(|tick| tick.0 < reach.end).count();
+            let end = entered.max(backdated.map_or(0, |index| index + 1));
             let span = Span { first: start as u64 + 1, last: end as u64 };
+            assert!(
+                self.dates[end..].iter().all(|tick| !reach.contains(&tick.0)),
+                "a batch that counts is not named"
+            );
             // A keyed rule is cut only at the ticks at which its panes end.
             if !rule.is_keyed() || self.tick.0.is_multiple_of(5) {
                 assert_eq!(sealed.spans[index], (start < end).then_some(span));
@@ -156,11 +166,19 @@ impl Site {
     }
 }
 
+/// As [`SealedTick::caveats`], but for late records, which leave the sums exact.
+fn causes(sealed: &SealedTick) -> Vec<(usize, Caveat)> {
+    let mut sealed = sealed.clone();
+    sealed.gaps.iter_mut().for_each(|(_, gaps)| gaps.retain(|gap| gap.cause != Caveat::LateRecords));
+    sealed.caveats()
+}
+
 type Settings = (&'static str, u64, &'static str);
 
 #[derive(Clone, Debug)]
 enum Step {
-    Tick(Vec<(u8, i64)>),
+    /// Each record has a key, a value and an age.
+    Tick(Vec<(u8, i64, u32)>),
     Skip(u64),
     SkipToBeat,
     Install(Vec<Settings>),
@@ -184,8 +202,9 @@ fn step() -> impl Strategy<Value = Step> {
     );
     let rule = (prop::sample::select(VALUES), prop::sample::select(&[1, 7, 40, 6015][..]), by)
         .prop_filter("it must be a valid rule", |&rule| try_rules(&[rule]).is_ok());
+    let age = prop_oneof![6 => Just(0), 3 => 1..70u32, 1 => 5900..7000u32];
     prop_oneof![
-        20 => prop::collection::vec((0..9u8, -1i64 << 30..1 << 30), 0..4).prop_map(Step::Tick),
+        20 => prop::collection::vec((0..9u8, -1i64 << 30..1 << 30, age), 0..4).prop_map(Step::Tick),
         8 => Just(Step::SkipToBeat),
         1 => prop_oneof![0..50u64, 5900..6000u64].prop_map(Step::Skip),
         2 => prop::collection::vec(rule, 1..4).prop_map(Step::Install),
@@ -205,7 +224,7 @@ proptest! {
         for step in steps {
             match step {
                 Step::Tick(records) => {
-                    records.into_iter().for_each(|(key, value)| site.take(&key.to_string(), value));
+                    records.into_iter().for_each(|(key, value, age)| site.take_aged(&key.to_string(), value, age));
                     site.seal();
                 }
                 Step::Skip(ticks) => site.tick = site.tick + ticks,
@@ -217,7 +236,7 @@ proptest! {
             }
         }
         site.fill();
-        prop_assert!(site.seal().caveats().iter().all(|(_, caveat)| *caveat == Caveat::TooManyGroups));
+        prop_assert!(causes(&site.seal()).iter().all(|(_, caveat)| *caveat == Caveat::TooManyGroups));
     }
 }
 

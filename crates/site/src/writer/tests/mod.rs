@@ -109,6 +109,8 @@ impl Site {
                 key,
                 digest: None,
                 first_sent: None,
+                time_steady_ms: None,
+                age_ticks: 0,
                 rules,
                 accepted,
                 input: accepted,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use safezone_protocol::{Bounds, Tick};
 
 use super::{Stay, Table};
+use crate::window::Stamp;
 use crate::window::keyed::waiting_room::{Waiter, WaitingSum};
 
 /// A full table looks for groups that have left no more often than this, since that walks every key.
@@ -19,13 +20,13 @@ const STEPS_PER_TABLE: usize = 32;
 const MIN_STEP_KEYS: usize = 8;
 
 impl Table {
-    /// The slot of a key that has some `records` at `tick`, which add `sum` to each of the table's sums. The caller adds
+    /// The slot of a key that has some new `records`, which add `sum` to each of the table's sums. The caller adds
     /// those if there is one.
     pub(super) fn take_row(
         &mut self,
         key: &[u8],
         id: usize,
-        tick: Tick,
+        Stamp { tick, dated }: Stamp,
         records: u64,
         sum: impl Fn(usize) -> i128,
     ) -> Option<usize> {
@@ -44,12 +45,12 @@ impl Table {
             let sums = self.shape.sum_keys.iter().enumerate().map(|(place, key)| (*key, sum(place)));
             let sums = Vec::from_iter(BTreeMap::from_iter(sums.filter(|(_, value)| *value != 0)));
             let mut waiter = waiter.unwrap_or_else(|| Waiter::new(whole_from));
-            waiter.add(tick, records, &sums, |then| self.expiry(then) < tick);
+            waiter.add(dated, records, &sums, |then| self.expiry(then) < tick);
             Arc::make_mut(&mut self.waiting).put(key, waiter);
             self.turn_away(key, tick);
             None
         })?;
-        self.stays.note_record(slot, tick, self.forgets_at(tick));
+        self.stays.note_record(slot, tick, self.forgets_at(dated));
         Some(slot)
     }
 
@@ -117,7 +118,7 @@ impl Table {
             for (_, &(queue, place)) in
                 self.shape.sum_keys.iter().zip(&self.places).filter(|(key, _)| **key == sum_key)
             {
-                self.queues[queue].add_late(tick, place, slot, value);
+                self.queues[queue].add(tick, place, [(slot, value)]);
             }
         }
         slot

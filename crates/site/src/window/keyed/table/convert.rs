@@ -165,7 +165,7 @@ impl Conversion<'_> {
             queue.open_at(first, first_batch);
             for (source, packed) in &sums {
                 let terms = || cells::iter(packed).filter_map(|(slot, value)| Some((slots[slot]?, value)));
-                places[*source].iter().for_each(|&place| queue.add(place, terms()));
+                places[*source].iter().for_each(|&place| queue.add(first, place, terms()));
             }
         }
     }

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
-use safezone_protocol::{Dictionary, GroupKeys, GroupSums, Span, Tick};
+use safezone_protocol::{Dictionary, GroupKeys, GroupSums, Tick};
 use safezone_rules::{GroupKey, KeyRef};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,7 @@ use super::columns::{Column, Columns};
 use super::queue::Queue;
 use super::turned_away::TurnedAway;
 use super::waiting_room::WaitingRoom;
+use crate::window::{Extent, Stamp};
 
 const NO_SLOT: usize = usize::MAX;
 
@@ -107,31 +108,33 @@ impl Table {
         self.keys.move_to(dictionary, self.stays.end());
     }
 
-    /// Gets ready for the rows of some batches of `tick`, of which the first has this position.
-    pub fn begin(&mut self, tick: Tick, position: u64) {
-        self.slide_to(tick - 1);
-        self.queues.iter_mut().for_each(|queue| queue.open_at(tick, position));
+    /// Gets ready for the rows of some batches, of which the first has this position.
+    pub fn begin(&mut self, stamp: Stamp, position: u64) {
+        self.slide_to(stamp.tick - 1);
+        for queue in &mut self.queues {
+            match stamp.backdated() {
+                None => queue.open_at(stamp.tick, position),
+                Some(dated) if stamp.tick < queue.expiry(dated) => queue.make_pane(dated, position),
+                Some(_) => {}
+            }
+        }
     }
 
-    /// The batches that its sums at `tick` are of, if the log has come to `position`.
-    pub fn batches(&self, tick: Tick, position: u64) -> Option<Span> {
-        let first = self.queues.iter().filter_map(|queue| queue.first_batch(tick)).min()?;
-        let last_of =
-            |queue: &Queue| queue.first_waiting(tick).map_or(position, |next| next.saturating_sub(1));
-        let last = self.queues.iter().map(last_of).max()?;
-        (first <= last).then_some(Span { first, last })
+    /// Where among its batches its windows lie at `tick`.
+    pub fn extent(&self, tick: Tick) -> Extent {
+        self.queues.iter().map(|queue| queue.extent(tick)).reduce(Extent::or).unwrap_or_default()
     }
 
-    /// Records of `tick` have been left out, since their key is too long.
+    /// Records that are dated `tick` have been left out, since their key is too long.
     pub fn note_long_key(&mut self, tick: Tick) {
-        self.dropped.key_too_long = self.expiry(tick);
+        self.dropped.key_too_long = self.dropped.key_too_long.max(self.expiry(tick));
     }
 
-    /// Adds its part of some rows of the `tick` that has begun. Their keys are in its dictionary.
+    /// Adds its part of some rows of the batches that have begun, which it has not [forgotten](Self::forgets_at) yet. Their keys are in its dictionary.
     ///
     /// `records` is the column that says how many records a row has for it, and `inputs` has the column of each of its sums.
-    pub fn add(&mut self, tick: Tick, columns: &Columns, records: usize, inputs: &[usize]) {
-        let (until, ours) = (self.forgets_at(tick), &columns.sums[records]);
+    pub fn add(&mut self, stamp: Stamp, columns: &Columns, records: usize, inputs: &[usize]) {
+        let (until, ours) = (self.forgets_at(stamp.dated), &columns.sums[records]);
         let (mut slots, mut new) = (vec![NO_SLOT; columns.keys.len()], Vec::new());
         let id = |key: u32| columns.keys[key as usize].id as usize;
         // Each loop touches one array, and fetches ahead in it, so that its cache misses overlap.
@@ -143,7 +146,7 @@ impl Table {
             prefetch_index(self.stays.untils(), slots[coming as usize]);
             match slots[key as usize] {
                 NO_SLOT => new.push((key, *records)),
-                slot => self.stays.note_record(slot, tick, until),
+                slot => self.stays.note_record(slot, stamp.tick, until),
             }
         }
         // Room goes to the keys that came first. Ids depend on the other tables, and must decide nothing.
@@ -155,10 +158,16 @@ impl Table {
             };
             let (name, records) =
                 (columns.name(columns.keys[key as usize]), records.try_into().unwrap_or(u64::MAX));
-            slots[key as usize] = self.take_row(name, id(key), tick, records, sum).unwrap_or(NO_SLOT);
+            slots[key as usize] = self.take_row(name, id(key), stamp, records, sum).unwrap_or(NO_SLOT);
         }
         for (&(queue, place), &input) in self.places.iter().zip(inputs) {
-            let (open, column) = (self.queues[queue].open_sums(place), &columns.sums[input]);
+            let (queue, column) = (&mut self.queues[queue], &columns.sums[input]);
+            let Some(open) = queue.open_sums(stamp.dated, place) else {
+                let terms =
+                    column.keys.iter().zip(&column.values).map(|(&key, &value)| (slots[key as usize], value));
+                queue.add(stamp.dated, place, terms.filter(|(slot, _)| *slot != NO_SLOT));
+                continue;
+            };
             for ((key, coming), &value) in looking_ahead(&column.keys).zip(&column.values) {
                 open.prefetch(slots[coming as usize]);
                 if slots[key as usize] != NO_SLOT {
@@ -186,11 +195,11 @@ impl Table {
         }
         for ((id, key), row) in self.keys.intern_all(&keys).into_iter().zip(keys).zip(sums) {
             let sum = |place: usize| inputs[place].map_or(0, |input| row[input]);
-            let Some(slot) = self.take_row(key, id, tick, 1, sum) else { continue };
+            let Some(slot) = self.take_row(key, id, Stamp::new(tick, None), 1, sum) else { continue };
             for (value, &(queue, place)) in
                 (0..inputs.len()).map(sum).zip(&self.places).filter(|(sum, _)| *sum != 0)
             {
-                self.queues[queue].add(place, [(slot, value)]);
+                self.queues[queue].add(tick, place, [(slot, value)]);
             }
         }
     }

@@ -99,11 +99,12 @@ impl Stays {
         self.arrivals.set(slot, arrival.min(self.arrival(slot)).0);
     }
 
-    /// A record of `tick` keeps a group in the table until then. One that had left is new again.
+    /// A record that came at `tick` keeps a group in the table at least until then. One that had left is new again.
     #[inline]
     pub fn note_record(&mut self, slot: usize, tick: Tick, until: Tick) {
-        let before = std::mem::replace(&mut self.until[slot], until);
-        if before <= tick || until < before {
+        let before = self.until[slot];
+        self.until[slot] = before.max(until);
+        if before <= tick {
             self.set_until(slot, until);
             if before < tick {
                 self.arrivals.set(slot, tick.0);

@@ -1,0 +1,43 @@
+//! When a batch counts.
+//!
+//! It enters on arrival, so that a sealed tick never changes, and it leaves by its own time. A backlog thus fills the dip
+//! that its absence made, and is no surge afterwards.
+
+use safezone_protocol::{TICK_MS, Tick};
+
+use super::Lookback;
+
+/// A batch that is younger than this is dated by its arrival. Times in whole seconds, and the wait for a batch to fill,
+/// make most steady input that old.
+pub const FRESH_TICKS: u64 = 2_000 / TICK_MS;
+
+/// The two ticks of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The tick of its arrival. No earlier tick has it.
+    pub tick: Tick,
+    /// Its place in a window, which is no later.
+    pub dated: Tick,
+}
+
+impl Stamp {
+    /// That of a batch which came at `tick`, and may have an earlier date.
+    pub fn new(tick: Tick, dated: Option<Tick>) -> Self {
+        Self { tick, dated: dated.map_or(tick, |dated| dated.min(tick)) }
+    }
+
+    /// Its date, unless that is its arrival.
+    pub fn backdated(self) -> Option<Tick> {
+        (self.dated < self.tick).then_some(self.dated)
+    }
+
+    /// How many ticks old it was when it came.
+    pub fn age_ticks(self) -> u64 {
+        self.tick.since(self.dated)
+    }
+
+    /// Whether it counts in a lookback once `tick` has ended.
+    pub fn counts_in(self, lookback: Lookback, tick: Tick) -> bool {
+        self.tick <= tick && lookback.ticks_at(tick.0).contains(&self.dated.0)
+    }
+}
