@@ -60,7 +60,7 @@ impl Truth {
             // that each has input whose sums were not kept, or it would hold the finding's value against that of the whole fleet.
             record.ledger.keep_sums_only_of(fallible.iter().map(|site| *site as usize).collect());
             for site in (0..).take(sites).filter(|site| !fallible.contains(site)) {
-                let ack = Ack { site: site as usize, log: LogId(0), position: 0, tick: Tick(0) };
+                let ack = Ack { site: site as usize, log: LogId(0), position: 0, tick: Tick(0), dated: None };
                 record.ledger.add_to_site(ack, &[], &[]);
             }
         }
@@ -73,7 +73,7 @@ impl Truth {
         self.record.ledger.add_to_total(tick, &total.pane, &rows);
         for (site, input) in own {
             let (ack, rows) = (
-                Ack { site: *site as usize, log: LogId(0), position: tick.0, tick },
+                Ack { site: *site as usize, log: LogId(0), position: tick.0, tick, dated: None },
                 self.rows(trace, input),
             );
             self.record.ledger.add_to_site(ack, &input.pane, &rows);

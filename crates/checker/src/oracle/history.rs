@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use safezone_rules::Window;
 
+use super::backdated::Dates;
 use super::window::covered;
 
 /// All that one key has had under one rule, as running totals.
@@ -14,11 +15,18 @@ pub struct History {
     ticks: Vec<u64>,
     /// The totals from before each of those ticks and after the last, end to end.
     totals: Vec<i128>,
+    /// The batches that are dated before their arrival, which are not in those.
+    backdated: Vec<(Dates, Vec<i128>)>,
 }
 
 impl History {
     pub(super) fn new(windows: &[Window]) -> Self {
-        Self { windows: windows.to_vec(), ticks: Vec::new(), totals: vec![0; windows.len()] }
+        Self {
+            windows: windows.to_vec(),
+            ticks: Vec::new(),
+            totals: vec![0; windows.len()],
+            backdated: Vec::new(),
+        }
     }
 
     /// Adds input that is no older than any before it. `sum` gives each of its sums, by index.
@@ -26,6 +34,10 @@ impl History {
         let last = self.totals.len() - self.windows.len();
         self.ticks.push(tick);
         (0..self.windows.len()).for_each(|dim| self.totals.push(self.totals[last + dim] + sum(dim)));
+    }
+
+    pub(super) fn push_backdated(&mut self, dates: Dates, sums: &[i128]) {
+        self.backdated.extend(sums.iter().any(|sum| *sum != 0).then(|| (dates, sums.into())));
     }
 
     /// The sums over the rule's windows, once `tick` has ended.
@@ -37,7 +49,8 @@ impl History {
     pub fn last_tick(&self) -> Option<u64> {
         let totals = || self.totals.chunks(self.windows.len());
         let mut steps = self.ticks.iter().zip(totals().zip(totals().skip(1)));
-        steps.rfind(|(_, (before, after))| before != after).map(|(tick, _)| *tick)
+        let last = steps.rfind(|(_, (before, after))| before != after).map(|(tick, _)| *tick);
+        last.max(self.backdated.iter().map(|(dates, _)| dates.tick).max())
     }
 
     /// Whether no input enters or leaves any window during some ticks.
@@ -48,7 +61,12 @@ impl History {
             let moves =
                 |tick| (first.start..last.start).contains(tick) || (first.end..last.end).contains(tick);
             let is_empty = |nth: usize| self.totals[nth * dims + dim] == self.totals[(nth + 1) * dims + dim];
+            let stays = |(dates, sums): &(Dates, Vec<i128>)| {
+                let spell = dates.spell(window, ticks.start..=ticks.end);
+                sums[dim] == 0 || spell.is_empty() || spell == (ticks.start..ticks.end + 1)
+            };
             self.ticks.iter().enumerate().all(|(nth, tick)| !moves(tick) || is_empty(nth))
+                && self.backdated.iter().all(stays)
         })
     }
 
@@ -59,7 +77,10 @@ impl History {
                 |end| self.totals[self.ticks.partition_point(|it| *it < end) * self.windows.len() + dim];
             let ticks = covered(window, tick);
             let start = ticks.start.max(part.start);
+            let backdated =
+                self.backdated.iter().filter(|(it, _)| part.contains(&it.tick) && it.counts(window, tick));
             before(ticks.end.min(part.end).max(start)) - before(start)
+                + backdated.map(|(_, sums)| sums[dim]).sum::<i128>()
         };
         self.windows.iter().enumerate().map(sum).collect()
     }

@@ -12,7 +12,7 @@ const OPEN_TICKS: usize = 64;
 pub type Key = Vec<String>;
 
 /// Some input's sums under one keyed rule, by the numbers that a [`Ledger`](super::Ledger) gave its keys.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Rows {
     /// One number for each row.
     pub keys: Vec<u32>,

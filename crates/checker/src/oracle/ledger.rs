@@ -7,6 +7,7 @@ use safezone_protocol::{LogId, Tick};
 use safezone_rules::{Batch, RuleSet};
 use serde::{Deserialize, Serialize};
 
+use super::backdated::{Backdated, Dates};
 use super::keys::{Numbering, Series, put, take};
 use super::{Key, Rows, Summarizer, Summary};
 
@@ -21,6 +22,9 @@ pub struct Ack {
     pub position: u64,
     /// The tick that it was stamped with.
     pub tick: Tick,
+    /// Its date, if that is earlier.
+    #[serde(default)]
+    pub dated: Option<Tick>,
 }
 
 /// The acknowledged inputs of a run.
@@ -37,10 +41,12 @@ pub struct Ledger {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Entries {
     sources: Vec<String>,
-    /// The whole fleet's sums over each tick.
+    /// The whole fleet's sums over each tick, but for `backdated`.
     pub totals: BTreeMap<u64, Vec<i128>>,
     /// The same for each keyed rule.
     pub keyed: Vec<Series>,
+    #[serde(default)]
+    pub backdated: Vec<Backdated>,
     pub numbering: Numbering,
     /// In order.
     #[serde(default)]
@@ -66,6 +72,9 @@ pub(crate) struct Row {
     pub tick: Tick,
     pub position: u64,
     pub log: LogId,
+    /// Its date, if that is before its tick. Its sums then count as zeros here, and are among [`Entries::backdated`].
+    #[serde(default)]
+    pub dated: Option<Tick>,
     /// Where its sums are packed, if they were kept.
     offset: u32,
 }
@@ -125,6 +134,16 @@ impl Ledger {
 
     /// The same, given its panes and its rows under each keyed rule.
     pub fn add_sums(&mut self, ack: Ack, panes: &[i128], groups: &[Rows]) {
+        if let Some(Tick(dated)) = ack.dated {
+            let dates = Dates { tick: ack.tick.0, dated };
+            self.entries.backdated.push(Backdated {
+                site: ack.site,
+                dates,
+                panes: panes.into(),
+                groups: groups.into(),
+            });
+            return self.add_to_site(ack, &vec![0; panes.len()], &[]);
+        }
         self.add_to_total(ack.tick, panes, groups);
         self.add_to_site(ack, panes, groups);
     }
@@ -151,7 +170,10 @@ impl Ledger {
             site.keyed.iter_mut().zip(groups).for_each(|(series, rows)| series.append(ack.tick.0, rows));
         }
         let at = site.rows.partition_point(|row| (row.tick, row.position) <= (ack.tick, ack.position));
-        site.rows.insert(at, Row { tick: ack.tick, position: ack.position, log: ack.log, offset });
+        site.rows.insert(
+            at,
+            Row { tick: ack.tick, position: ack.position, log: ack.log, dated: ack.dated, offset },
+        );
     }
 
     /// A site's batches, in order of tick and position.

@@ -3,6 +3,7 @@
 //! Nothing here calls the product's window, sums or statistics. All it takes from the product is the
 //! compiled description of a rule, so a mistake in the arithmetic would have to be made twice to pass.
 
+mod backdated;
 mod formula;
 mod history;
 mod keys;

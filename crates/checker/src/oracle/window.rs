@@ -7,11 +7,12 @@ use std::ops::{Range, RangeInclusive};
 use safezone_protocol::Tick;
 use safezone_rules::{Rule, Window};
 
+use super::backdated::Backdated;
 use super::ledger::Row;
 use super::rows::{OwnRules, own_rules};
-use super::{History, Key, Ledger, Truth};
+use super::{History, Key, Ledger, Rows, Truth};
 
-/// Input to leave out: one site's batches of some ticks.
+/// Input to leave out: the batches that came to one site at some ticks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Gap {
     /// The site.
@@ -120,10 +121,15 @@ impl<'a> Oracle<'a> {
 
     /// The numbers of the keys that this rule has had records for. The others are those of other rules.
     pub fn own_keys(&self) -> impl Iterator<Item = usize> {
-        (0..self.keys().len()).filter(|key| match self.place {
+        let mut backdated = BTreeSet::new();
+        for batch in self.backdated(None) {
+            self.rows_of(batch, |key, _| _ = backdated.insert(key));
+        }
+        (0..self.keys().len()).filter(move |key| match self.place {
             Place::Pane(_) => true,
             Place::Keyed(series) => {
-                self.ledger.entries.keyed.get(series).is_some_and(|series| series.has(*key))
+                backdated.contains(key)
+                    || self.ledger.entries.keyed.get(series).is_some_and(|series| series.has(*key))
             }
         })
     }
@@ -131,10 +137,38 @@ impl<'a> Oracle<'a> {
     /// Gives `visit` each tick at which a key had records, in order: at one site, or else in the whole fleet. A site
     /// whose sums were not kept has none.
     pub(crate) fn arrivals(&self, site: Option<usize>, mut visit: impl FnMut(u64, usize)) {
-        self.keyed_rows(site, |tick, key, _| visit(tick, key));
+        let mut backdated = BTreeSet::new();
+        for batch in self.backdated(site).filter(|_| self.rule.is_keyed()) {
+            self.rows_of(batch, |key, _| _ = backdated.insert((batch.dates.tick, key)));
+        }
+        let mut backdated = backdated.into_iter().peekable();
+        self.keyed_rows(site, |tick, key, _| {
+            std::iter::from_fn(|| backdated.next_if(|it| it.0 <= tick))
+                .for_each(|(tick, key)| visit(tick, key));
+            visit(tick, key);
+        });
+        backdated.for_each(|(tick, key)| visit(tick, key));
     }
 
-    /// The same, with the sums of those records.
+    /// The batches that are dated before their arrival: at one site, or else in the whole fleet.
+    fn backdated(&self, site: Option<usize>) -> impl Iterator<Item = &'a Backdated> + use<'a> {
+        self.ledger.entries.backdated.iter().filter(move |it| site.is_none_or(|site| it.site == site))
+    }
+
+    /// Gives `visit` each key that such a batch has for the rule, and its sums.
+    fn rows_of(&self, batch: &Backdated, mut visit: impl FnMut(usize, &[i128])) {
+        match &self.place {
+            Place::Pane(indexes) => {
+                visit(0, &Vec::from_iter(indexes.iter().map(|&index| batch.panes[index])))
+            }
+            &Place::Keyed(series) => {
+                let rows = batch.groups.get(series).into_iter().flat_map(Rows::iter);
+                rows.for_each(|(key, sums)| visit(key as usize, sums));
+            }
+        }
+    }
+
+    /// As [`Self::arrivals`], with the sums of those records, but for the batches that are dated before their arrival.
     fn keyed_rows(&self, site: Option<usize>, mut visit: impl FnMut(u64, usize, &[i128])) {
         let entries = &self.ledger.entries;
         let all = site.map_or(Some(&entries.keyed), |site| entries.sites.get(&site).map(|site| &site.keyed));
@@ -158,12 +192,13 @@ impl<'a> Oracle<'a> {
             self.rows(site, &(tick..=tick)).iter().map(|row| count(&self.ledger.sums(site, row))).sum()
         };
         let totals = self.ledger.entries.totals.iter().filter(|(_, sums)| count(sums) > 0);
-        totals
-            .filter(|(tick, sums)| {
-                count(sums) > left_out.iter().map(|site| count_at(*site, Tick(**tick))).sum()
-            })
-            .map(|(tick, _)| *tick)
-            .collect()
+        let on_time = totals.filter(|(tick, sums)| {
+            count(sums) > left_out.iter().map(|site| count_at(*site, Tick(**tick))).sum()
+        });
+        let backdated =
+            self.backdated(None).filter(|it| !left_out.contains(&it.site) && count(&it.panes) > 0);
+        let ticks = on_time.map(|(tick, _)| *tick).chain(backdated.map(|it| it.dates.tick));
+        Vec::from_iter(BTreeSet::from_iter(ticks))
     }
 
     /// The same at one site. It gives no ticks if that site's sums were not kept.
@@ -172,10 +207,10 @@ impl<'a> Oracle<'a> {
             return Vec::new();
         };
         let index = self.ledger.summarizer().keyless_index(series);
-        let has_some = |row: &&Row| self.ledger.sums(site, row).get(index).is_some_and(|count| *count > 0);
-        let mut ticks = Vec::from_iter(self.ledger.rows(site).iter().filter(has_some).map(|row| row.tick.0));
-        ticks.dedup();
-        ticks
+        let has_some = |sums: &[i128]| sums.get(index).is_some_and(|count| *count > 0);
+        let on_time = self.ledger.rows(site).iter().filter(|row| has_some(&self.ledger.sums(site, row)));
+        let backdated = self.backdated(Some(site)).filter(|it| has_some(&it.panes)).map(|it| it.dates.tick);
+        Vec::from_iter(BTreeSet::from_iter(on_time.map(|row| row.tick.0).chain(backdated)))
     }
 
     /// The ticks that the rule's windows reach over, once `tick` has ended.
@@ -185,7 +220,25 @@ impl<'a> Oracle<'a> {
         Tick(start.unwrap_or(0))..=Tick(end.unwrap_or(0)) - 1
     }
 
-    /// A site's batches of some ticks.
+    /// The first and the last batch that a cut at `tick` names of a site, of those that it has `kept`. They are, as
+    /// `docs/reference/api.md` says, the first that has not left the windows, and the last that is backdated or comes before
+    /// all that have yet to enter.
+    pub(crate) fn named(
+        &self,
+        site: usize,
+        tick: Tick,
+        kept: impl Fn(&Row) -> bool,
+    ) -> Option<(&'a Row, &'a Row)> {
+        let window = self.window(tick);
+        let rows = Vec::from_iter(self.rows(site, &(*window.start()..=tick)).iter().filter(|row| kept(row)));
+        let date = |row: &Row| row.dated.unwrap_or(row.tick);
+        let first = rows.iter().position(|row| date(row) >= *window.start())?;
+        let entered = rows.iter().take_while(|row| date(row) <= *window.end()).count().checked_sub(1);
+        let last = entered.max(rows.iter().rposition(|row| row.dated.is_some()))?;
+        (first <= last).then(|| (rows[first], rows[last]))
+    }
+
+    /// The batches that came to a site at some ticks.
     pub(crate) fn rows(&self, site: usize, ticks: &RangeInclusive<Tick>) -> &'a [Row] {
         let rows = self.ledger.rows(site);
         let rows = &rows[rows.partition_point(|row| row.tick < *ticks.start())..];
@@ -225,6 +278,13 @@ impl<'a> Oracle<'a> {
                 }
             }),
         }
+        for batch in self.backdated(site) {
+            self.rows_of(batch, |other, sums| {
+                if other == key || !self.rule.is_keyed() {
+                    history.push_backdated(batch.dates, sums);
+                }
+            });
+        }
         Some(history)
     }
 
@@ -253,7 +313,27 @@ impl<'a> Oracle<'a> {
             let start = covered(window, ticks.start().0).start;
             windows.entry(window).or_insert((Vec::new(), start..start)).0.push(dim);
         }
+        let mut turns = BTreeMap::<u64, Vec<(&Backdated, &Window, i128)>>::new();
+        let is_left_out = |it: &Backdated| {
+            left_out.iter().any(|(site, ticks)| it.site == *site && ticks.contains(&it.dates.tick))
+        };
+        for batch in self.backdated(None).filter(|it| !is_left_out(it)) {
+            for &window in windows.keys() {
+                let spell = batch.dates.spell(window, ticks.start().0..=ticks.end().0);
+                for (tick, sign) in
+                    [(spell.start, 1), (spell.end, -1)].into_iter().filter(|_| !spell.is_empty())
+                {
+                    turns.entry(tick).or_default().push((batch, window, sign));
+                }
+            }
+        }
         for tick in ticks.start().0..=ticks.end().0 {
+            for (batch, window, sign) in turns.remove(&tick).unwrap_or_default() {
+                self.rows_of(batch, |key, sums| {
+                    let totals = table.touch(key);
+                    windows[window].0.iter().for_each(|&dim| totals[dim] += sign * sums[dim]);
+                });
+            }
             for (window, (dims, held)) in &mut windows {
                 let now = covered(window, tick);
                 self.apply(held.end..now.end, 1, dims, &left_out, &mut table);

@@ -224,8 +224,9 @@ fn check_inputs(
     if is_whole && losses.iter().any(hides) {
         return Err((Promise::InputKept, format!("site-{site} has lost input in the window at tick {tick}")));
     }
-    let kept = || rows.iter().filter(|row| !losses.iter().any(|(gap, _)| gap.ticks.contains(&row.tick)));
-    let (first, last) = (kept().next(), kept().next_back());
+    let named =
+        case.oracle.named(site, tick, |row| !losses.iter().any(|(gap, _)| gap.ticks.contains(&row.tick)));
+    let (first, last) = named.unzip();
     let span = (first.map(|row| row.position), last.map(|row| row.position));
     // A log that was rolled back, or copied, gets a new id, under which it goes on holding its older batches.
     // A whole cut has that id only if it is of a past tick, and was taken after the site had been given it.

@@ -32,6 +32,8 @@ pub struct Receipt {
     pub accepted: usize,
     /// The tick that it stamped them with.
     pub tick: u64,
+    /// Their date, if that is earlier.
+    pub dated_tick: Option<u64>,
     /// Its log, in hex.
     pub log: String,
     /// The batch's place in that log.
@@ -43,7 +45,13 @@ impl Receipt {
     pub fn ack(&self, site: usize) -> anyhow::Result<Ack> {
         let log = u64::from_str_radix(&self.log, 16)
             .with_context(|| format!("the log {:?} is not hex", self.log))?;
-        Ok(Ack { site, log: LogId(log), position: self.position, tick: Tick(self.tick) })
+        Ok(Ack {
+            site,
+            log: LogId(log),
+            position: self.position,
+            tick: Tick(self.tick),
+            dated: self.dated_tick.map(Tick),
+        })
     }
 }
 

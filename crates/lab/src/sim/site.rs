@@ -634,6 +634,9 @@ impl Entry {
     }
 
     fn acknowledge(&self, outside: &mut Outside, site: usize, log: LogId) {
-        outside.record.ledger.add(Ack { site, log, position: self.position, tick: self.tick }, &self.batch);
+        outside
+            .record
+            .ledger
+            .add(Ack { site, log, position: self.position, tick: self.tick, dated: None }, &self.batch);
     }
 }

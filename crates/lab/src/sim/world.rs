@@ -108,7 +108,7 @@ impl Outside<'_> {
     }
 
     fn offer(&mut self, site: usize, tick: Tick, batch: &Batch) {
-        let ack = Ack { site, log: LogId(0), position: 0, tick };
+        let ack = Ack { site, log: LogId(0), position: 0, tick, dated: None };
         self.offered.iter_mut().for_each(|offered| offered.add(ack, batch));
     }
 

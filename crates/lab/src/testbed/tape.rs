@@ -207,6 +207,7 @@ mod tests {
             log: LogId(5),
             position: tick + 1,
             tick: Tick(70 + tick + tick / 2000),
+            dated: None,
         };
         let fill = |until| {
             let mut tape = Tape::open(dir.path(), &label).unwrap();

@@ -58,7 +58,13 @@ pub fn customers(plan: &Plan) -> Vec<Crossing> {
     let (mut ledger, requests) =
         (Ledger::new(&[rules.source()]).expect("it was parsed"), Requests::of(&plan.flows));
     for (position, (tick, site)) in (1..).zip(requests.arrivals()) {
-        let ack = Ack { site, log: LogId(0), position, tick: Tick(START_TICK.saturating_add_signed(tick)) };
+        let ack = Ack {
+            site,
+            log: LogId(0),
+            position,
+            tick: Tick(START_TICK.saturating_add_signed(tick)),
+            dated: None,
+        };
         ledger.add(ack, &requests.batch((tick, site), rules.fields()));
     }
     let ticks = Tick(START_TICK + plan.boot_ms / TICK_MS)..=Tick(START_TICK + plan.traffic.ticks() - 1);

@@ -471,7 +471,9 @@ fn safe_while_no_record_has_the_fields_of_by_is_wrong() {
     batch.columns[0].fill(Batch::ABSENT);
     let summary = record.ledger.summarizer().summarize(&batch);
     for tick in (0..350).map(|tick| Tick::at(record.from_ms + 3000) + tick) {
-        record.ledger.add_summary(Ack { site: 9, log: LogId(0), position: tick.0, tick }, &summary);
+        record
+            .ledger
+            .add_summary(Ack { site: 9, log: LogId(0), position: tick.0, tick, dated: None }, &summary);
     }
     assert!(
         find(&promises::check(&record), Promise::NeverSafeWhileBlind, Wrong).evidence.contains("`by` fields")
