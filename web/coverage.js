@@ -50,7 +50,7 @@ export const InputNotices = ({ coverage: { stopped_sites: stopped, late_sites: l
     late.length > 0 &&
     html`
     <${Notice} look="UNCERTAIN" title=${html`Records are arriving too late at <${SiteNames} names=${late} />`}>
-      <p>They are older than <code>max_age</code>, so no rule counts them. Check the log shippers' backlog and clocks.</p>
+      <p>They are too old for the windows, or older than <code>max_age</code>, so no rule counts them. Check the log shippers' backlog and clocks.</p>
     <//>
   `
   }

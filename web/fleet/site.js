@@ -95,7 +95,7 @@ const Troubles = ({ site }) => html`
     isLate(site) &&
     html`
     <${Notice} look="UNCERTAIN" title="Its records are arriving too late">
-      <p>They are older than <code>max_age</code>, so no rule counts them. Check its shippers' backlog and clocks.</p>
+      <p>They are too old for the windows, or older than <code>max_age</code>, so no rule counts them. Check its shippers' backlog and clocks.</p>
     <//>
   `
   }

@@ -30,7 +30,7 @@ enum RpcCode {
 /// The `Content-Type` and body that answer an OTLP request. OTLP has one count for all that was turned away,
 /// and takes a message with a count of zero as a warning.
 pub fn otlp_response(format: Format, flaws: &Flaws) -> (&'static str, Vec<u8>) {
-    let late = (flaws.late > 0).then(|| format!("{} records were older than max_age", flaws.late));
+    let late = (flaws.late > 0).then(|| format!("{} records were too old to count", flaws.late));
     let first = flaws.problems.first().map(|Problem { line, reason }| format!("record {line}: {reason}"));
     let (rejected, message) = (flaws.rejected + flaws.late, first.or(late).unwrap_or_default());
     match format {

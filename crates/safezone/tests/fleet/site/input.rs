@@ -65,11 +65,18 @@ async fn an_old_record_counts_for_a_long_window_and_not_for_a_short_one_also_aft
     let config = rule("r", "10m") + &rule("short", "2m");
     let mut cluster = fleet(&config, &[]).await;
     let line = |age_s: u64| format!("{}\n", json!({"time": clock::unix_ms() - 1000 * age_s}));
-    let body = line(0) + &line(420).repeat(5) + &line(900);
-    let taken = answer(post(&cluster, "/v1/records").body(body)).await;
-    assert_eq!((taken.accepted, taken.late), (6, 1));
-    let backlog = post(&cluster, "/v1/records?source=a&every_ms=20000&state=up&age_ms=60000");
-    let tick = answer(backlog.body("{}\n".repeat(3))).await.tick;
+    let send = async |body: String| answer(post(&cluster, "/v1/records").body(body)).await;
+    let (fresh, old, too_old) = (send(line(0)).await, send(line(420).repeat(5)).await, send(line(900)).await);
+    assert_eq!([&fresh, &old, &too_old].map(|it| (it.accepted, it.late)), [(1, 0), (5, 0), (0, 1)]);
+    assert_eq!((fresh.dated_tick, too_old.dated_tick), (None, None));
+    assert!((4200..4300).contains(&(old.tick - old.dated_tick.unwrap())), "{old:?}");
+    let backlog = |cluster: &Cluster| {
+        let path = "/v1/records?source=a&every_ms=200000&state=up&from_age_ms=131000&to_age_ms=130000";
+        answer(post(cluster, path).header("idempotency-key", "backlog").body("{}\n".repeat(3)))
+    };
+    let first = backlog(&cluster).await;
+    let tick = first.tick;
+    assert!((1300..1400).contains(&(tick - first.dated_tick.unwrap())), "{first:?}");
     assert_eq!(status(&cluster, "FIRING").await["value"], 9.0);
 
     cluster.restart(SITE).await.unwrap();
@@ -89,6 +96,7 @@ async fn an_old_record_counts_for_a_long_window_and_not_for_a_short_one_also_aft
         let line = sums.lines().find(|line| line.contains(&format!("rule=\"{rule}\""))).unwrap();
         assert_eq!(line.rsplit(' ').next(), Some(count));
     }
+    assert_eq!(backlog(&cluster).await, first, "a repeat gets the first answer");
 }
 
 #[tokio::test]
