@@ -17,28 +17,40 @@ fn spec() -> Spec {
 }
 
 /// What the release answered about its data.
-fn story(cluster: &Cluster) -> Value {
+pub(super) fn story(cluster: &Cluster) -> Value {
     serde_json::from_slice(&std::fs::read(cluster.dir().join("story.json")).unwrap()).unwrap()
+}
+
+/// Lays out a cluster whose nodes have an archive's data.
+pub(super) fn unpack(name: &str, spec: Spec) -> Cluster {
+    let cluster = lay_out(spec);
+    let archive = format!("{}/tests/fleet/releases/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(
+        Command::new("tar").args(["-xzf", &archive, "-C"]).arg(cluster.dir()).status().unwrap().success()
+    );
+    cluster
+}
+
+/// Starts some nodes as if their machines had rebooted just as the story ended.
+pub(super) fn start_on(cluster: &mut Cluster, story: &Value, nodes: &[Node]) {
+    let offset_ms = story["stopped_unix_ms"].as_i64().unwrap() - clock::unix_ms().cast_signed();
+    for &node in nodes {
+        set_clock(cluster, node, offset_ms);
+        cluster[node].entry.argv.insert(1, "HAS_REBOOTED=1".into());
+        cluster.spawn(node).unwrap();
+    }
 }
 
 /// Starts a fleet on a release's data, and checks what every release has stored.
 async fn open(commit: &str, spec: Spec) -> Cluster {
     let (receiver, received) = start_receiver().await.unwrap();
-    let mut cluster = lay_out(Spec { coordinator_flags: vec!["--webhook".into(), receiver], ..spec });
-    let archive = format!("{}/tests/fleet/releases/{commit}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-    assert!(
-        Command::new("tar").args(["-xzf", &archive, "-C"]).arg(cluster.dir()).status().unwrap().success()
-    );
+    let mut cluster = unpack(commit, Spec { coordinator_flags: vec!["--webhook".into(), receiver], ..spec });
     let story = story(&cluster);
     if !cluster.nodes(Role::Etcd).is_empty() {
         copy_store(&mut cluster).await;
     }
-    let offset_ms = story["stopped_unix_ms"].as_i64().unwrap() - clock::unix_ms().cast_signed();
-    for node in [Role::Site, Role::Coordinator].map(|role| cluster.nodes(role)).concat() {
-        set_clock(&cluster, node, offset_ms);
-        cluster[node].entry.argv.insert(1, "HAS_REBOOTED=1".into());
-        cluster.spawn(node).unwrap();
-    }
+    let nodes = [Role::Site, Role::Coordinator].map(|role| cluster.nodes(role)).concat();
+    start_on(&mut cluster, &story, &nodes);
     // Sites whose machines have only just rebooted are missing for about a lease, so the stored wait is looked at first.
     if story["pending_since_tick"].is_u64() {
         answer(&cluster, "/v1/rules/slow", |it| it["pending_since_tick"] == story["pending_since_tick"])
@@ -93,8 +105,17 @@ async fn the_second_formats_of_the_store_and_checkpoints_open_whole() {
 }
 
 #[tokio::test]
+async fn the_first_tables_and_the_third_format_of_checkpoints_open_whole() {
+    open_with_tables("ff81bee6").await;
+}
+
+#[tokio::test]
 async fn the_last_releases_store_tables_logs_and_checkpoints_open_whole() {
-    let cluster = open_with_groups("ff81bee6").await;
+    open_with_tables("b222729a").await;
+}
+
+async fn open_with_tables(commit: &str) {
+    let cluster = open_with_groups(commit).await;
     for (rule, key, value) in [("own-limits", "acme", 1.0), ("quiet-customers", "bolt", 8.0)] {
         let path = format!("/v1/rules/{rule}/group?customer={key}");
         assert_eq!(answer(&cluster, &path, |it| it["status"] == "FIRING").await["value"], value);

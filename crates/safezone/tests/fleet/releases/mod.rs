@@ -1,6 +1,7 @@
 //! What earlier releases have left: their data, and a fleet that still runs one.
 
 mod data;
+mod troubled;
 mod upgrade;
 
 use safezone_lab::cluster::{Cluster, Node, wait_until};
