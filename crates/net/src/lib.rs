@@ -19,5 +19,5 @@ pub use process::{
     boot_id, daemon_shutdown_signal, init_logging, keep_time, machine_now, now, or_restart_signal,
     parse_label, share_fleet_time, shutdown_signal,
 };
-pub use security::{NodeClient, Permit, Scope, Security, SecurityArgs, Token};
+pub use security::{NodeClient, Permit, Scope, Security, SecurityArgs, Token, trusting, trusting_also};
 pub use steady::Slew;

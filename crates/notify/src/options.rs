@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use reqwest::{Certificate, Url, redirect};
+use reqwest::{Url, redirect};
+use safezone_net::trusting_also;
 
 use crate::fingerprint::fingerprint;
 use crate::links::Links;
@@ -34,7 +35,7 @@ pub struct NotifyArgs {
     /// A file with the secret that signs webhooks. Needed for any receiver beyond loopback
     #[arg(long, value_name = "FILE")]
     pub webhook_secret_file: Option<PathBuf>,
-    /// An authority to trust for Alertmanagers and webhooks, besides the public ones
+    /// Certificates to trust for Alertmanagers and webhooks, besides the public authorities. A receiver's own will do
     #[arg(long, value_name = "FILE")]
     pub pages_ca: Option<PathBuf>,
     /// Where people reach the dashboard, for the links in pages. By default it is a standby's URL
@@ -117,9 +118,9 @@ impl NotifyArgs {
         // A redirect would turn the POST into a GET, whose success would pass for a delivery.
         let mut http = reqwest::Client::builder().redirect(redirect::Policy::none()).no_proxy();
         if let Some(path) = &self.pages_ca {
-            let pem =
-                std::fs::read(path).with_context(|| format!("cannot read --pages-ca {}", path.display()))?;
-            http = http.add_root_certificate(Certificate::from_pem(&pem)?);
+            let tls =
+                trusting_also(path).with_context(|| format!("cannot read --pages-ca {}", path.display()))?;
+            http = http.use_preconfigured_tls(tls);
         }
         Ok(http.build()?)
     }

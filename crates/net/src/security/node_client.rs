@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use reqwest::{Client, ClientBuilder, Method, RequestBuilder};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{ResolvesClientCert, Resumption, WebPkiServerVerifier};
+use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{DigitallySignedStruct, SignatureScheme};
@@ -80,13 +80,13 @@ struct Trust {
 }
 
 impl Trust {
-    fn verifier(&self) -> Result<Arc<WebPkiServerVerifier>, rustls::Error> {
+    fn verifier(&self) -> Result<Arc<dyn ServerCertVerifier>, rustls::Error> {
         let credentials = self.following.borrow();
-        let verifier = match self.callee {
-            Callee::Peers => Some(&credentials.server_verifier),
-            Callee::Etcd => credentials.etcd.as_ref().map(|etcd| &etcd.verifier),
-        };
-        verifier.cloned().ok_or_else(|| rustls::Error::General("the credentials for etcd are gone".into()))
+        match (self.callee, &credentials.etcd) {
+            (Callee::Peers, _) => Ok(credentials.server_verifier.clone()),
+            (Callee::Etcd, Some(etcd)) => Ok(etcd.verifier.clone()),
+            (Callee::Etcd, None) => Err(rustls::Error::General("the credentials for etcd are gone".into())),
+        }
     }
 
     fn check(&self, (chain, name): &Shown) -> Result<ServerCertVerified, rustls::Error> {
