@@ -81,6 +81,32 @@ impl Caveat {
     }
 }
 
+/// A share of a rule's records at one site, in ten-thousandths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Part(u16);
+
+impl Part {
+    /// All of them.
+    pub const WHOLE: Self = Self(10_000);
+
+    /// The nearest to a fraction from 0 to 1.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is clamped and rounded")]
+    pub fn of(fraction: f64) -> Self {
+        Self((fraction.clamp(0.0, 1.0) * f64::from(Self::WHOLE.0)).round() as u16)
+    }
+
+    /// From 0 to 1.
+    pub fn fraction(self) -> f64 {
+        f64::from(self.0) / f64::from(Self::WHOLE.0)
+    }
+}
+
+impl Default for Part {
+    fn default() -> Self {
+        Self::WHOLE
+    }
+}
+
 /// A stretch of ticks for which a site's sums lack some or all of the input.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Gap {
@@ -92,12 +118,43 @@ pub struct Gap {
     pub through: Tick,
     /// Whether its cause still lasts, so that it also takes in the ticks to come. Only a refused gap grows.
     pub is_growing: bool,
+    /// The share of the rule's records at this site that it lacks. An unseen gap lacks them all.
+    #[serde(skip)]
+    pub part: Part,
+    /// Whether it is the site's own downtime in input that names no source. Nobody will say when that has been made up
+    /// for, so it never [forbids SAFE](Self::forbids_safe).
+    #[serde(skip)]
+    pub is_nameless: bool,
 }
 
 impl Gap {
+    /// A closed gap that lacks every record, from which to take the fields that are not given.
+    pub const WHOLE: Self = Self {
+        cause: Caveat::SourceDown,
+        from: Tick(0),
+        through: Tick(0),
+        is_growing: false,
+        part: Part::WHOLE,
+        is_nameless: false,
+    };
+
+    /// Whether the rule may not be SAFE, whatever its value.
+    pub fn forbids_safe(&self) -> bool {
+        self.cause.kind() == GapKind::Unseen || (self.is_growing && !self.is_nameless)
+    }
+
+    /// Its `part` and `is_nameless`, which messages append to the rest. It is 0 for those of [`Self::WHOLE`].
+    pub(crate) fn size_code(&self) -> u16 {
+        (Part::WHOLE.0 - self.part.0) << 1 | u16::from(self.is_nameless)
+    }
+
+    pub(crate) fn set_size_code(&mut self, code: u16) {
+        (self.part, self.is_nameless) = (Part(Part::WHOLE.0.saturating_sub(code >> 1)), code & 1 == 1);
+    }
+
     /// A gap that begins at no known time, and has ended.
     pub fn up_to(cause: Caveat, through: Tick) -> Self {
-        Self { cause, from: Tick(0), through, is_growing: false }
+        Self { cause, through, ..Self::WHOLE }
     }
 
     /// Whether it is in a rule's window at `tick`. Lost input matters for longer, if it may have held a silent key.
@@ -119,7 +176,10 @@ impl Gap {
     /// Widens it to cover another as well.
     fn absorb(&mut self, other: &Self) {
         (self.from, self.through) = (self.from.min(other.from), self.through.max(other.through));
+        let forbids_safe = self.forbids_safe() || other.forbids_safe();
+        self.is_nameless = (self.is_nameless || other.is_nameless) && !forbids_safe;
         self.is_growing |= other.is_growing;
+        self.part = self.part.max(other.part);
     }
 }
 
@@ -128,11 +188,11 @@ impl Gap {
 pub struct Uncovered {
     /// The part in unseen gaps.
     pub unseen: f64,
-    /// The part in refused gaps alone.
+    /// The part in refused gaps alone, each tick weighted by the [share of the records](Gap::part) that it lacks.
     pub refused: f64,
 }
 
-/// Some gaps, in the order of their causes and then of their ticks. Those with the same cause do not touch.
+/// Some gaps, in the order of their causes and then of their ticks. Those with the same cause and size do not touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gaps(pub(crate) Vec<Gap>);
 
@@ -141,7 +201,7 @@ impl Gaps {
     pub const NONE: &Self = &Self(Vec::new());
 
     /// Beyond this many stretches with one cause, the two that are closest become one.
-    const MAX_STRETCHES: usize = 4;
+    pub const MAX_STRETCHES: usize = 4;
 
     /// The most gaps that a message gives for one rule.
     const MAX_SENT: usize = 16;
@@ -157,7 +217,9 @@ impl Gaps {
     /// Adds a gap.
     pub fn add(&mut self, mut gap: Gap) {
         while let Some(place) = self.0.iter().position(|known| {
-            known.cause == gap.cause && known.from.0 <= gap.ticks().end && gap.from.0 <= known.ticks().end
+            (&known.cause, known.size_code()) == (&gap.cause, gap.size_code())
+                && known.from.0 <= gap.ticks().end
+                && gap.from.0 <= known.ticks().end
         }) {
             gap.absorb(&self.0.remove(place));
         }
@@ -217,7 +279,12 @@ impl Gaps {
         self.iter().any(|gap| gap.cause.kind() == GapKind::Unseen)
     }
 
-    /// Whether input is still being refused, so that the status is not SAFE.
+    /// Whether any [forbids SAFE](Gap::forbids_safe).
+    pub fn forbid_safe(&self) -> bool {
+        self.iter().any(Gap::forbids_safe)
+    }
+
+    /// Whether input is still being missed, so that the site is unseen.
     pub fn is_growing(&self) -> bool {
         self.iter().any(|gap| gap.is_growing)
     }
@@ -248,22 +315,25 @@ impl Gaps {
     /// Whether the change from those that a leader knows is worth a message of its own. A refused gap that does not grow
     /// matters only to a cut, so its beginning can wait for the next sums.
     pub(crate) fn is_news(&self, known: &Self) -> bool {
-        let prevents_safe = |(cause, grows): &(&Caveat, bool)| *grows || cause.kind() == GapKind::Unseen;
-        self.outline().filter(prevents_safe).ne(known.outline().filter(prevents_safe))
+        let is_urgent = |(_, flags): &(&Caveat, [bool; 2])| flags.contains(&true);
+        self.outline().filter(is_urgent).ne(known.outline().filter(is_urgent))
             || known.causes().any(|cause| !self.has(cause))
     }
 
-    fn outline(&self) -> impl Iterator<Item = (&Caveat, bool)> {
-        let by_cause = self.0.chunk_by(|a, b| a.cause == b.cause);
-        by_cause.map(|gaps| (&gaps[0].cause, gaps.iter().any(|gap| gap.is_growing)))
+    /// Each cause, with whether it grows and whether it forbids SAFE.
+    fn outline(&self) -> impl Iterator<Item = (&Caveat, [bool; 2])> {
+        self.0.chunk_by(|a, b| a.cause == b.cause).map(|gaps| {
+            (&gaps[0].cause, [gaps.iter().any(|gap| gap.is_growing), gaps.iter().any(Gap::forbids_safe)])
+        })
     }
 
     /// How much of one sum's window they take up at `tick`.
     pub fn uncovered(&self, window: Window, tick: Tick) -> Uncovered {
         let ticks = window.ticks_at(tick.0);
-        let part = |count: u64| count as f64 / (ticks.end - ticks.start).max(1) as f64;
-        let unseen = ticks_in(&ticks, self.iter().filter(|gap| gap.cause.kind() == GapKind::Unseen));
-        Uncovered { unseen: part(unseen), refused: part(ticks_in(&ticks, self.iter()) - unseen) }
+        let part =
+            |lack: u64| lack as f64 / ((ticks.end - ticks.start).max(1) * u64::from(Part::WHOLE.0)) as f64;
+        let unseen = lack_in(&ticks, self.iter().filter(|gap| gap.cause.kind() == GapKind::Unseen));
+        Uncovered { unseen: part(unseen), refused: part(lack_in(&ticks, self.iter()) - unseen) }
     }
 
     /// Those of one rule, in a list that is in the order of the rules and leaves out those that have none.
@@ -298,17 +368,22 @@ impl FromIterator<Gap> for Gaps {
     }
 }
 
-/// How many of the ticks in `window` lie in any of `gaps`.
-fn ticks_in<'a>(window: &Range<u64>, gaps: impl Iterator<Item = &'a Gap>) -> u64 {
-    let mut stretches = Vec::from_iter(gaps.map(Gap::ticks));
-    stretches.sort_unstable_by_key(|ticks| ticks.start);
-    let (mut count, mut counted_until) = (0, window.start);
-    for ticks in stretches {
-        let end = ticks.end.min(window.end);
-        count += end.saturating_sub(ticks.start.max(counted_until));
-        counted_until = counted_until.max(end);
-    }
-    count
+/// The parts that the ticks in `window` lack, added up. Where gaps overlap their parts add, up to the whole.
+fn lack_in<'a>(window: &Range<u64>, gaps: impl Iterator<Item = &'a Gap> + Clone) -> u64 {
+    let edges = gaps.clone().map(Gap::ticks).flat_map(|ticks| [ticks.start, ticks.end]);
+    let mut edges = Vec::from_iter(edges.map(|edge| edge.min(window.end).max(window.start)));
+    edges.sort_unstable();
+    let lack_at = |tick: u64| {
+        let parts = gaps.clone().filter(|gap| gap.ticks().contains(&tick)).map(|gap| u64::from(gap.part.0));
+        parts.sum::<u64>().min(Part::WHOLE.0.into())
+    };
+    edges.windows(2).map(|pair| (pair[1] - pair[0]) * lack_at(pair[0])).sum()
+}
+
+/// The [size codes](Gap::size_code) of some gaps, or none if all are 0.
+pub(crate) fn size_codes<'a>(gaps: impl Iterator<Item = &'a Gap> + Clone) -> Vec<u16> {
+    let has_any = gaps.clone().any(|gap| gap.size_code() != 0);
+    gaps.filter(|_| has_any).map(Gap::size_code).collect()
 }
 
 #[cfg(test)]
@@ -316,7 +391,7 @@ mod tests {
     use super::*;
 
     fn gap(cause: Caveat, from: u64, through: u64) -> Gap {
-        Gap { cause, from: Tick(from), through: Tick(through), is_growing: false }
+        Gap { cause, from: Tick(from), through: Tick(through), is_growing: false, ..Gap::WHOLE }
     }
 
     #[test]
@@ -333,6 +408,24 @@ mod tests {
         let gaps = Gaps::from_iter([Gap { is_growing: true, ..gap(Caveat::InputBlocked, 1001, 1010) }]);
         let refused = |offset| gaps.uncovered(Window::new(100, offset), Tick(1150)).refused;
         assert_eq!([0, 100, 200].map(refused), [1.0, 0.5, 0.0]);
+    }
+
+    #[test]
+    fn a_gap_counts_by_the_part_of_the_records_that_it_lacks() {
+        let lacking = |part, from| Gap { part: Part::of(part), ..gap(Caveat::SourceDown, from, 1000) };
+        let refused =
+            |gaps: [Gap; 2]| Gaps::from_iter(gaps).uncovered(Window::new(100, 0), Tick(1000)).refused;
+        assert_eq!(refused([lacking(0.25, 901), lacking(0.5, 951)]), 0.5);
+        assert_eq!(refused([lacking(0.75, 901), lacking(0.5, 951)]), 0.875);
+    }
+
+    #[test]
+    fn a_sites_downtime_in_nameless_input_grows_and_does_not_forbid_safe() {
+        let growing = Gap { is_growing: true, ..gap(Caveat::SourceDown, 10, 20) };
+        let nameless = Gaps::from_iter([Gap { is_nameless: true, ..growing.clone() }]);
+        assert!(nameless.is_growing() && !nameless.forbid_safe());
+        let both = Gaps::from_iter(nameless.iter().cloned().chain([growing]));
+        assert!(both.forbid_safe() && both.is_news(&nameless));
     }
 
     #[test]

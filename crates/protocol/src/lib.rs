@@ -35,6 +35,7 @@ mod scope_status;
 mod sealed;
 pub mod site;
 mod sites;
+pub mod source_lists;
 mod status;
 pub mod store;
 mod stream;
@@ -47,7 +48,7 @@ mod workers;
 
 pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
-pub use gaps::{Caveat, Gap, GapKind, Gaps, Uncovered};
+pub use gaps::{Caveat, Gap, GapKind, Gaps, Part, Uncovered};
 pub use generation::{FleetId, Generation, Origin, Review};
 pub use group_slots::GroupSlots;
 pub use group_sums::{
@@ -59,7 +60,7 @@ pub use key_set::KeySet;
 pub use lineage::{Edition, Lineage};
 pub use progress::{Progress, Wait, Work};
 pub use scope_status::{Crowding, ScopeStatus};
-pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, Span, Uncounted};
+pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, SourcesSummary, Span, Uncounted};
 pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,
 };

@@ -31,6 +31,24 @@ pub struct InputHealth {
     pub idle_ticks: u64,
     /// What this process has been sent in the last five minutes. Any leader can read it from one report.
     pub recent: RecentInput,
+    /// What it says of its sources. A change in this is reported at the next beat.
+    #[serde(default)]
+    pub sources: SourcesSummary,
+}
+
+/// The little of a site's sources that each report carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourcesSummary {
+    /// The [digest](crate::source_lists::digest) of their names and states.
+    pub digest: [u8; 4],
+    /// The first tick that its input covers, while some rule compares with an earlier past. A site that has had no input
+    /// gives [`Self::NO_INPUT`].
+    pub young_since: Option<Tick>,
+}
+
+impl SourcesSummary {
+    /// Later than any tick.
+    pub const NO_INPUT: Tick = Tick(u64::MAX);
 }
 
 /// What a site has accepted and turned away lately. See [`InputHealth`] for each count's meaning.

@@ -76,6 +76,8 @@ impl RuleSet {
     fn settings(&self) -> BTreeMap<Subject, Settings> {
         let mut fleet = (Subject::Fleet, Settings::from([("lease".to_owned(), in_words(self.lease_ms))]));
         fleet.1.insert("unseen_for".to_owned(), in_words(self.unseen_for_ms));
+        fleet.1.insert("source_tolerance".to_owned(), self.source_policy.tolerance.to_string());
+        fleet.1.insert("source_expiry".to_owned(), in_words(self.source_policy.expiry_ms));
         fleet.1.insert("coordinators_apart".to_owned(), in_words(self.coordinators_apart_ms));
         fleet.1.extend(self.weight_field.clone().map(|path| ("weight_field".to_owned(), path)));
         if let Some(freshness) = &self.freshness {

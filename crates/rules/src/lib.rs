@@ -39,7 +39,8 @@ pub use crate::error::ConfigError;
 pub use crate::explain::Explanation;
 pub use crate::field::{Batch, DefaultValue, Dictionary, Field, FieldKind, Presence};
 pub use crate::file::{
-    DurationField, Freshness, MAX_COORDINATORS_APART_MS, MAX_SOURCE_BYTES, with_coordinators_apart,
+    DurationField, Freshness, MAX_COORDINATORS_APART_MS, MAX_SOURCE_BYTES, SourcePolicy,
+    with_coordinators_apart,
 };
 pub use crate::former::Format2Layout;
 pub use crate::group::{GroupBy, GroupKey, KeyLimits, KeyRef};
@@ -58,6 +59,7 @@ pub struct RuleSet {
     digest: u64,
     lease_ms: u64,
     unseen_for_ms: u64,
+    source_policy: SourcePolicy,
     coordinators_apart_ms: u64,
     freshness: Option<Freshness>,
     weight_field: Option<String>,
@@ -128,6 +130,7 @@ impl RuleSet {
     fn with_rules(&self, fields: Vec<Field>, rules: Vec<Rule>) -> Self {
         Self {
             unseen_for_ms: self.unseen_for_ms,
+            source_policy: self.source_policy,
             coordinators_apart_ms: self.coordinators_apart_ms,
             freshness: self.freshness.clone(),
             weight_field: self.weight_field.clone(),
@@ -163,6 +166,7 @@ impl RuleSet {
             source,
             lease_ms,
             unseen_for_ms: file::DEFAULT_UNSEEN_FOR_MS,
+            source_policy: SourcePolicy::DEFAULT,
             coordinators_apart_ms: file::DEFAULT_COORDINATORS_APART_MS,
             freshness: None,
             weight_field: None,
@@ -195,6 +199,27 @@ impl RuleSet {
     /// The fleet's `unseen_for`. A rule may have [its own](Rule::unseen_for_ms).
     pub fn unseen_for_ms(&self) -> u64 {
         self.unseen_for_ms
+    }
+
+    /// `source_tolerance` and `source_expiry`.
+    pub fn source_policy(&self) -> SourcePolicy {
+        self.source_policy
+    }
+
+    /// Whether one of a rule's tests of `__name__` passes for the records of a metric. With `None`, whether any passes
+    /// for the records that name no metric.
+    pub fn names_metric(&self, rule: &Rule, metric: Option<&str>) -> bool {
+        const SUFFIXES: [&str; 5] = ["", "_total", "_bucket", "_count", "_sum"];
+        rule.definition().0.iter().any(|node| match (node, metric) {
+            (Node::Matches(field, _), _) if self.fields[*field].path != "__name__" => false,
+            (Node::Matches(_, test), Some(metric)) => {
+                SUFFIXES.iter().any(|it| test.matches(&format!("{metric}{it}")))
+            }
+            (Node::Matches(field, test), None) => {
+                self.fields[*field].default().is_some_and(|it| test.matches(&it.text))
+            }
+            _ => false,
+        })
     }
 
     /// The longest round trip between two coordinators, by the operator's word. It sets the beat.

@@ -92,7 +92,7 @@ impl Intake {
 
     /// A shipper lacks records of these ticks.
     pub fn note_shippers_gap(&mut self, from: Tick, through: Tick) {
-        let gap = Gap { cause: Caveat::SourceDown, from, through, is_growing: false };
+        let gap = Gap { cause: Caveat::SourceDown, from, through, is_growing: false, ..Gap::WHOLE };
         if self.shippers_gap.replace(gap.clone()).is_none() {
             tracing::warn!(from_tick = %from, "a shipper has lost records or cannot read them; its log says why");
         }
@@ -148,6 +148,7 @@ impl Intake {
                 from: through - refused_ms / TICK_MS,
                 through,
                 is_growing: false,
+                ..Gap::WHOLE
             }
         });
         self.gaps.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
@@ -213,6 +214,7 @@ impl Intake {
             unreadable: metrics.fields_unreadable.get(),
             idle_ticks: self.idle_ticks,
             recent: self.recent_input(now_ms, metrics),
+            sources: Default::default(),
         }
     }
 

@@ -66,7 +66,7 @@ impl Spell {
     }
 
     fn gap(self, is_growing: bool) -> Gap {
-        Gap { cause: Caveat::InputBlocked, from: self.from, through: self.through, is_growing }
+        Gap { cause: Caveat::InputBlocked, from: self.from, through: self.through, is_growing, ..Gap::WHOLE }
     }
 }
 

@@ -21,10 +21,7 @@ impl Exchange {
             self.answers.clear();
         }
         let message = ToSite::Lookup(Lookup { id, question: Question::Explain(question) });
-        match route {
-            Route::Via(via) => outbox.send(site, via, message),
-            Route::Every => outbox.send_everywhere(site, message),
-        }
+        route.send(site, message, outbox);
     }
 
     pub fn take(&mut self, site: SiteId, id: u64, answer: Opaque) {
@@ -45,4 +42,13 @@ pub enum Route {
     Via(Option<CoordinatorId>),
     /// Directly and through every standby.
     Every,
+}
+
+impl Route {
+    pub(crate) fn send(self, site: SiteId, message: ToSite, outbox: &mut Outbox) {
+        match self {
+            Self::Via(via) => outbox.send(site, via, message),
+            Self::Every => outbox.send_everywhere(site, message),
+        }
+    }
 }

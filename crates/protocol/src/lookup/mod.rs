@@ -19,7 +19,7 @@ pub use self::sums::GroupReading;
 use self::sums::SumsTally;
 use crate::cadence::Cadence;
 use crate::message::ToSite;
-use crate::message::lookup::{Answer, Found, Lookup, MAX_TICKS, Question};
+use crate::message::lookup::{Answer, Found, Lookup, MAX_TICKS, Opaque, Question};
 use crate::outbox::Outbox;
 use crate::store::Stored;
 use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS, Schedule};
@@ -62,6 +62,8 @@ pub(crate) struct Lookups {
     last_id: u64,
     open: BTreeMap<u64, Open>,
     pub exchange: Exchange,
+    /// Each site's last answer about its [sources](crate::source_lists), until the daemon takes it.
+    pub source_lists: BTreeMap<SiteId, Opaque>,
 }
 
 #[derive(Clone, Debug)]
@@ -121,7 +123,10 @@ impl Lookups {
     /// Takes a site's first answer to a lookup that it was asked.
     pub fn take(&mut self, site: SiteId, found: Found) {
         if let Answer::Explain(answer) = found.answer {
-            return self.exchange.take(site, found.id, answer);
+            return match found.id {
+                crate::source_lists::LOOKUP_ID => drop(self.source_lists.insert(site, answer)),
+                id => self.exchange.take(site, id, answer),
+            };
         }
         let Some(open) = self.open.get_mut(&found.id) else { return };
         match (open.awaited.remove(&site), &mut open.tally, found.answer) {

@@ -34,7 +34,8 @@ use crate::message::{
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
 use crate::{
-    Bounds, Caveat, CoordinatorId, Edition, Epoch, Gaps, LogId, Now, SealedTick, Term, Tick, Uncounted,
+    Bounds, Caveat, CoordinatorId, Edition, Epoch, Gaps, LogId, Now, SealedTick, SourcesSummary, Term, Tick,
+    Uncounted,
 };
 
 /// Within this time a report has left, so that the site can turn to long work.
@@ -131,6 +132,7 @@ pub struct Site {
     number: u64,
     reported_gaps: Vec<(RuleIndex, Gaps)>,
     reported_uncounted: Uncounted,
+    reported_sources: SourcesSummary,
     outputs: VecDeque<Output>,
 }
 
@@ -181,6 +183,7 @@ impl Site {
             number: 0,
             reported_gaps: Vec::new(),
             reported_uncounted: Uncounted::default(),
+            reported_sources: SourcesSummary::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -314,6 +317,7 @@ impl Site {
         let news = self.plan.anchor(&self.history) | self.plan.check(&self.history)
             || (is_beat && self.history.uncounted(&self.plan.rules).is_news(&self.reported_uncounted))
             || (is_beat && Gaps::have_news(&self.gaps(), &self.reported_gaps))
+            || (is_beat && self.history.latest().is_some_and(|it| it.input.sources != self.reported_sources))
             || self.has_become_whole()
             || self.raises_alarm(tick, beat);
         let keyed = self.ledgers.urgency();
@@ -520,6 +524,7 @@ impl Site {
         self.number += 1;
         self.reported_gaps.clone_from(&report.gaps);
         self.reported_uncounted.clone_from(&report.uncounted);
+        self.reported_sources = report.input.sources;
         report.standing = Some(Standing {
             number: self.number,
             complete,

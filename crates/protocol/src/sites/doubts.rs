@@ -7,7 +7,7 @@ use safezone_rules::Rule;
 use crate::lineage::FleetLoss;
 use crate::message::RuleIndex;
 use crate::timing::LATE_SPAN_TICKS;
-use crate::{Caveat, Edition, Gap, GapKind, Gaps, Inputs, Lineage, LogId, Reason, SiteId, Tick};
+use crate::{Caveat, Edition, Gap, Gaps, Inputs, Lineage, LogId, Reason, SiteId, Tick};
 
 /// The doubts about one set of sites, gathered once for all the rules over that set.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -27,6 +27,8 @@ pub(crate) struct Doubts {
     pub(super) duplicate: Option<SiteId>,
     /// The latest loss of input.
     pub(super) loss: Option<(Tick, SiteId)>,
+    /// The present site whose input reaches furthest back, and how far.
+    pub(super) first_input: Option<(Tick, SiteId)>,
     /// One site whose sums are not whole, for each rule that has any.
     flaws: BTreeMap<RuleIndex, (SiteId, Caveat)>,
     crowded: BTreeMap<RuleIndex, SiteId>,
@@ -89,13 +91,26 @@ impl Doubts {
     pub fn reasons(&self, index: RuleIndex) -> impl Iterator<Item = Reason> {
         let missing = (!self.missing.is_empty()).then_some(Reason::MissingSites);
         let gaps = self.gaps.get(&index).into_iter().flatten().flat_map(|(site, gaps)| {
-            let lasting = gaps.iter().filter(|gap| gap.is_growing || gap.cause.kind() == GapKind::Unseen);
+            let lasting = gaps.iter().filter(|gap| gap.forbids_safe());
             lasting.map(|gap| Reason::of_gap(*site, &gap.cause))
         });
         [self.ahead.map(Reason::StoreBehind), self.duplicate.map(Reason::DuplicateSite), missing]
             .into_iter()
             .flatten()
             .chain(gaps)
+    }
+
+    /// Whether a window with an `offset` begins before the input of every present site. Its sums are then too low.
+    pub fn lack_some_past(&self, rule: &Rule, tick: Tick) -> bool {
+        self.first_input.is_some_and(|(first, _)| pasts(rule, tick).any(|past| past.start < first.0))
+    }
+
+    /// Why a keyed rule cannot be SAFE, if such a window also ends before it. No key has a value then, which would
+    /// otherwise pass for calm. A rule with no keys is undefined by itself.
+    pub fn missing_past(&self, rule: &Rule, tick: Tick) -> Option<Reason> {
+        let (first, site) = self.first_input.filter(|_| rule.is_keyed())?;
+        let is_missing = first > Tick(0) && pasts(rule, tick).any(|past| past.end <= first.0);
+        is_missing.then_some(Reason::Incomplete(site, Caveat::ShortLog))
     }
 
     /// Some input for a rule that a site is still refusing.
@@ -110,7 +125,8 @@ impl Doubts {
 
     fn growing(&self, index: RuleIndex, is_wanted: impl Fn(&Caveat) -> bool) -> Option<Reason> {
         let growing = |(site, gaps): (&SiteId, &Gaps)| {
-            let gap = gaps.iter().find(|gap| gap.is_growing && is_wanted(&gap.cause))?;
+            let gap =
+                gaps.iter().find(|gap| gap.is_growing && gap.forbids_safe() && is_wanted(&gap.cause))?;
             Some(Reason::of_gap(*site, &gap.cause))
         };
         self.gaps.get(&index)?.iter().find_map(growing)
@@ -160,4 +176,9 @@ impl Doubts {
     pub fn crowded_site(&self, rule: RuleIndex) -> Option<SiteId> {
         self.crowded.get(&rule).copied()
     }
+}
+
+/// The ticks of each of a rule's windows that have an `offset`.
+fn pasts(rule: &Rule, tick: Tick) -> impl Iterator<Item = std::ops::Range<u64>> {
+    rule.windows.iter().filter(|it| it.offset_ticks > 0).map(move |it| it.ticks_at(tick.0))
 }

@@ -15,7 +15,7 @@ use crate::message::{LogRepair, Report, RuleIndex, ToSite};
 use crate::route::Route;
 use crate::store::HighWaterMark;
 use crate::timing::PATIENCE_MS;
-use crate::{Caveat, CoordinatorId, Edition, GapKind, Gaps, InputHealth, Lineage, Now, Term, Tick};
+use crate::{Caveat, CoordinatorId, Edition, Gaps, InputHealth, Lineage, Now, Term, Tick};
 
 /// An absent site that answers, but not in time, is asked again after this long. It has no way to tell that it is late.
 const RECHECK_MS: u64 = 800;
@@ -145,6 +145,7 @@ impl SiteProgress {
         if is_impossible || (!timely && self.confirmed.incarnation != Some(incarnation)) {
             return None;
         }
+        let young_before = self.young_since();
         self.edition = report.edition;
         self.follows_term |= expected.term == Some(report.term);
         self.lost_edition = report.edition.filter(|edition| expected.lacks(*edition));
@@ -153,7 +154,7 @@ impl SiteProgress {
         if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {
             self.route.heard(now, via);
         }
-        let (mut is_news, known_through) = (false, self.reported.through);
+        let (mut is_news, known_through) = (self.young_since() != young_before, self.reported.through);
         if same_rules && (timely || report.through >= self.reported.through) {
             // A site says nothing of the keys of a rule that it is filling, or has yet to learn. See the plan `new-site-ends-blindness`.
             let former = expected.former.renumbering_from(report.rules_digest);
@@ -220,7 +221,12 @@ impl SiteProgress {
     /// Whether it has said that this is wrong with its input, and that it still stands in the way of SAFE.
     pub fn suffers_from(&self, cause: &Caveat) -> bool {
         let mut gaps = self.gaps.iter().flat_map(|(_, gaps)| gaps.iter());
-        gaps.any(|gap| gap.cause == *cause && (gap.is_growing || cause.kind() == GapKind::Unseen))
+        gaps.any(|gap| gap.cause == *cause && gap.forbids_safe())
+    }
+
+    /// The first tick that its input covers, if some rule looks further back.
+    pub fn young_since(&self) -> Option<Tick> {
+        self.input?.sources.young_since
     }
 
     /// The last tick of the input that the site itself says is lost.

@@ -2,9 +2,12 @@
 
 use super::WireError;
 use super::field::{Reader, Writer};
+use crate::gaps::size_codes;
 use crate::message::{FromSite, PeerMessage, Report, ToSite};
 
 const LATER_STARTS: u8 = 2;
+const GAP_SIZES: u8 = 3;
+const SOURCES: u8 = 4;
 
 /// The appended fields of a message.
 pub trait Appendix {
@@ -20,10 +23,18 @@ pub trait Appendix {
 impl Appendix for Report {
     fn put_appendix(&self, writer: &mut Writer<'_>) {
         writer.append(LATER_STARTS, &self.process.later_starts);
+        let gaps = self.gaps.iter().map(|(_, gaps)| gaps).chain(self.samples.iter().map(|it| &it.gaps));
+        writer.append(GAP_SIZES, &size_codes(gaps.flat_map(|gaps| gaps.iter())));
+        writer.append(SOURCES, &self.input.sources);
     }
 
     fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
         self.process.later_starts = reader.appended(LATER_STARTS, Reader::section)?;
+        let sizes = reader.appended(GAP_SIZES, |reader| reader.section_list(Reader::section))?;
+        let gaps =
+            self.gaps.iter_mut().map(|(_, gaps)| gaps).chain(self.samples.iter_mut().map(|it| &mut it.gaps));
+        gaps.flat_map(|gaps| &mut gaps.0).zip(sizes).for_each(|(gap, code)| gap.set_size_code(code));
+        self.input.sources = reader.appended(SOURCES, Reader::section)?;
         Ok(())
     }
 }

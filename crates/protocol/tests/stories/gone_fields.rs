@@ -34,6 +34,7 @@ fn absent_from(seconds: f64) -> Gaps {
         from,
         through: from,
         is_growing: true,
+        ..Gap::WHOLE
     }])
 }
 

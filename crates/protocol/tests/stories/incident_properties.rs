@@ -228,7 +228,7 @@ proptest! {
             past.push(loads);
             for (gaps, is_growing) in stage.gaps.iter_mut().zip(refusing).filter(|(gaps, now)| gaps.is_growing() != *now) {
                 let began = gaps.iter().map(|gap| gap.from).min().unwrap_or(from);
-                *gaps = Gaps::from_iter([Gap { cause: Caveat::InputBlocked, from: began, through: from, is_growing }]);
+                *gaps = Gaps::from_iter([Gap { cause: Caveat::InputBlocked, from: began, through: from, is_growing, ..Gap::WHOLE }]);
             }
             load(&mut stage, loads);
             stage.run(2 * BEAT_MS);

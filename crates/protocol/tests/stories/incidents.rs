@@ -77,7 +77,7 @@ fn held_by_a_dark_site(config: &str) -> Stage {
 /// A gap that begins at 30 s, and grows.
 pub fn refusal(cause: Caveat) -> Gaps {
     let from = Stage::tick_ending(30.0);
-    Gaps::from_iter([Gap { cause, from, through: from, is_growing: true }])
+    Gaps::from_iter([Gap { cause, from, through: from, is_growing: true, ..Gap::WHOLE }])
 }
 
 fn refusals() -> [Gaps; 3] {

@@ -73,7 +73,13 @@ fn a_full_disk_pages_no_low_total_whose_window_drains_before_the_gap_grows() {
         let from = Stage::tick_ending(30.0);
         for age in 0..1_500 {
             let (through, is_growing) = (from + age, age >= 100);
-            stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::InputBlocked, from, through, is_growing }]);
+            stage.gaps[0] = Gaps::from_iter([Gap {
+                cause: Caveat::InputBlocked,
+                from,
+                through,
+                is_growing,
+                ..Gap::WHOLE
+            }]);
             set_totals(&mut stage, [(100 - i128::from(age)).max(0), 100, 100]);
             match age {
                 150 if restarts => stage.stop(0),

@@ -77,7 +77,8 @@ fn a_page_ends_once_its_excused_site_is_back_and_well_or_has_had_two_minutes() {
 fn restart_with_a_gap(stage: &mut Stage, site: usize, since: f64, now: f64) {
     stage.run_to(now);
     let (from, through) = (Stage::tick_ending(since), Stage::tick_ending(now));
-    stage.gaps[site] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+    stage.gaps[site] =
+        Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false, ..Gap::WHOLE }]);
     stage.restart_with(site, true);
 }
 
@@ -132,7 +133,7 @@ fn a_page_that_waits_for_an_excused_site_swallows_no_failure_elsewhere() {
 fn refuse(stage: &mut Stage, cause: Caveat) {
     let from = Stage::tick_ending(31.0);
     stage.run_to(31.0);
-    stage.gaps[0] = Gaps::from_iter([Gap { cause, from, through: from, is_growing: true }]);
+    stage.gaps[0] = Gaps::from_iter([Gap { cause, from, through: from, is_growing: true, ..Gap::WHOLE }]);
     stage.run(2_000);
 }
 
@@ -241,8 +242,9 @@ fn a_withheld_page_waits_for_the_shippers_of_a_site_that_has_just_started() {
         stage.stop(0);
         set_totals(&mut stage, [120, 50, 50]);
         let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(58.0));
-        let gaps =
-            |is_growing| Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing }]);
+        let gaps = |is_growing| {
+            Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing, ..Gap::WHOLE }])
+        };
         stage.run_to(58.0);
         stage.gaps[0] = gaps(true);
         stage.restart_with(0, true);
@@ -262,7 +264,8 @@ fn a_quick_restart_does_not_stretch_an_earlier_gap_over_a_true_fall() {
     let config = totals("below = 270")[0].replace("window = '10s'", "window = '60s'");
     let mut stage = staged(&config, [200, 50, 50]);
     let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(31.0));
-    stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+    stage.gaps[0] =
+        Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false, ..Gap::WHOLE }]);
     stage.run_to(60.0);
     stage.restart_with(0, true);
     stage.run(2_000);
@@ -283,7 +286,13 @@ fn a_site_in_a_crash_loop_does_not_hide_its_failure() {
                 stage.restart_with(0, true);
                 set_totals(&mut stage, [if nth < 10 { 1 } else { 900 }, 1, 1]);
                 stage.run(clear_ms);
-                stage.gaps[0].add(Gap { cause: Caveat::SourceDown, from, through: from, is_growing: true });
+                stage.gaps[0].add(Gap {
+                    cause: Caveat::SourceDown,
+                    from,
+                    through: from,
+                    is_growing: true,
+                    ..Gap::WHOLE
+                });
                 stage.run(gap_ms);
             }
             assert_eq!(told(&stage), ["firing"], "{clear_ms} {gap_ms} {config}");
@@ -454,13 +463,24 @@ fn a_low_total_pages_nobody_as_a_returning_site_turns_its_backlog_away() {
         stage.stop(0);
         stage.run_to(75.0);
         let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(75.0));
-        stage.gaps[0] =
-            Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+        stage.gaps[0] = Gaps::from_iter([Gap {
+            cause: Caveat::SourceDown,
+            from,
+            through,
+            is_growing: false,
+            ..Gap::WHOLE
+        }]);
         set_totals(&mut stage, [25, 100, 100]);
         stage.restart_with(0, true);
         stage.run_to(77.0);
         let from = Stage::tick_ending(77.0);
-        stage.gaps[0].add(Gap { cause: Caveat::LateRecords, from, through: from, is_growing: true });
+        stage.gaps[0].add(Gap {
+            cause: Caveat::LateRecords,
+            from,
+            through: from,
+            is_growing: true,
+            ..Gap::WHOLE
+        });
         stage.run_to(90.0);
         assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
         assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
@@ -564,8 +584,13 @@ fn a_stopped_source_holds_its_page_under_a_window_that_is_shorter_than_a_heartbe
         stage.run_to(40.0);
         for age in 0..600 {
             let (from, through) = (Stage::tick_ending(40.0), Stage::tick_ending(40.0) + age);
-            stage.gaps[0] =
-                Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+            stage.gaps[0] = Gaps::from_iter([Gap {
+                cause: Caveat::SourceDown,
+                from,
+                through,
+                is_growing: false,
+                ..Gap::WHOLE
+            }]);
             set_totals(&mut stage, [1; 3]);
             stage.run(100);
         }
@@ -664,7 +689,13 @@ fn a_paused_site_pages_no_low_total_although_it_learns_of_its_gap_only_after_its
         bring_back(&mut stage, 0);
         stage.run(after_ms);
         let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(45.0));
-        stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: true }]);
+        stage.gaps[0] = Gaps::from_iter([Gap {
+            cause: Caveat::SourceDown,
+            from,
+            through,
+            is_growing: true,
+            ..Gap::WHOLE
+        }]);
         stage.run_to(52.0);
         assert!(matches!(status(&stage), Status::Firing(_)), "{after_ms} {config}");
         assert_eq!(told(&stage), [""; 0], "its return has paged: {after_ms} {config}");
@@ -746,7 +777,13 @@ fn with_a_gap_in_the_long_window() -> (Stage, impl Fn(&mut Stage, i128, i128)) {
     stage.run_to(70.0);
     stage.changes.clear();
     let (from, through) = (Stage::tick_ending(35.0), Stage::tick_ending(70.0));
-    stage.gaps.fill(Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]));
+    stage.gaps.fill(Gaps::from_iter([Gap {
+        cause: Caveat::SourceDown,
+        from,
+        through,
+        is_growing: false,
+        ..Gap::WHOLE
+    }]));
     stage.run(2_000);
     (stage, set)
 }
@@ -806,7 +843,8 @@ fn a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow() {
     let from = Stage::tick_ending(60.0);
     for age in 0..150 {
         let (through, is_growing) = (from + age, age >= 100);
-        stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::InputBlocked, from, through, is_growing }]);
+        stage.gaps[0] =
+            Gaps::from_iter([Gap { cause: Caveat::InputBlocked, from, through, is_growing, ..Gap::WHOLE }]);
         set(&mut stage, 2_000 - 10 * i128::from(age), 2_000);
         stage.run(100);
     }
@@ -823,10 +861,16 @@ fn a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later() {
     set(&mut stage, 2_000, 0);
     stage.run_to(30.0);
     let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(43.0));
-    stage.gaps[0] =
-        Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through: from, is_growing: true }]);
+    stage.gaps[0] = Gaps::from_iter([Gap {
+        cause: Caveat::SourceDown,
+        from,
+        through: from,
+        is_growing: true,
+        ..Gap::WHOLE
+    }]);
     stage.run_to(43.0);
-    stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false }]);
+    stage.gaps[0] =
+        Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: false, ..Gap::WHOLE }]);
     set(&mut stage, 700, 2_000);
     stage.run_to(63.0);
     stage.changes.clear();
@@ -907,8 +951,13 @@ fn a_gap_pages_no_calm_key_for_a_fall_against_the_past() {
 fn a_page_that_was_kept_through_maintenance_resolves_beside_a_bystanders_dead_source() {
     let mut stage = kept_for_an_excused_site(&totals("above = 270")[0]);
     let from = Stage::tick_ending(80.0);
-    stage.gaps[1] =
-        Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through: from, is_growing: true }]);
+    stage.gaps[1] = Gaps::from_iter([Gap {
+        cause: Caveat::SourceDown,
+        from,
+        through: from,
+        is_growing: true,
+        ..Gap::WHOLE
+    }]);
     stage.run_to(85.0);
     bring_back(&mut stage, 0);
     stage.run_to(100.0);
@@ -936,7 +985,13 @@ fn a_quick_restart_just_after_a_pause_pages_no_low_total() {
         }
         stage.run(200);
         let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(45.0));
-        stage.gaps[0] = Gaps::from_iter([Gap { cause: Caveat::SourceDown, from, through, is_growing: true }]);
+        stage.gaps[0] = Gaps::from_iter([Gap {
+            cause: Caveat::SourceDown,
+            from,
+            through,
+            is_growing: true,
+            ..Gap::WHOLE
+        }]);
         stage.run_to(52.0);
         assert!(matches!(status(&stage), Status::Firing(_)), "{restarts}");
         told(&stage).len()

@@ -82,7 +82,7 @@ pub fn from_site() -> Vec<FromSite> {
     let sums = |nth: i128| vec![90_000_000 + 700 * nth * nth, -(1 << 80) - (nth << 30), 0];
     let mut troubled = pushed(6, sums(6));
     let refused = [Caveat::LateRecords, Caveat::AbsentField("status".into())];
-    let growing = |cause| Gap { cause, from: START - 40, through: START, is_growing: true };
+    let growing = |cause| Gap { cause, from: START - 40, through: START, is_growing: true, ..Gap::WHOLE };
     troubled.gaps = vec![(1, refused.map(growing).into_iter().collect())];
     troubled.gaps.extend((2..).zip(caveats().map(|cause| Gaps::up_to(cause, START))));
     troubled.input.idle_ticks = 44;

@@ -104,6 +104,20 @@ fn a_sites_later_starts_follow_the_released_bytes_and_pass_a_standby() {
 }
 
 #[test]
+fn the_sizes_of_gaps_follow_the_released_bytes() {
+    use safezone_protocol::{Gap, Gaps, Part};
+    let with = |gap: Gap| {
+        let mut report = examples::pushed(1, vec![1]);
+        report.gaps = vec![(0, Gaps::from_iter([Gap::WHOLE])), (2, Gaps::from_iter([gap.clone()]))];
+        report.samples[0].gaps = Gaps::from_iter([gap]);
+        send([report]).remove(0)
+    };
+    let (whole, sized) =
+        (with(Gap::WHOLE), with(Gap { part: Part::of(0.3), is_nameless: true, ..Gap::WHOLE }));
+    assert!(sized.starts_with(&whole) && sized != whole);
+}
+
+#[test]
 fn a_routine_report_takes_four_bytes_besides_its_sums() {
     // A sum that has not moved takes one bit.
     let frames = send((0..20).map(|nth| FromSite::Report(pushed(nth, vec![7; 32]))));

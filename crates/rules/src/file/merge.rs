@@ -8,7 +8,10 @@ use toml::Spanned;
 use toml::de::{DeString, DeTable, DeValue};
 
 use super::fields::FieldEntry;
-use super::{DEFAULT_COORDINATORS_APART_MS, DEFAULT_LEASE_MS, DEFAULT_UNSEEN_FOR_MS, File, Text, from_toml};
+use super::{
+    DEFAULT_COORDINATORS_APART_MS, DEFAULT_LEASE_MS, DEFAULT_UNSEEN_FOR_MS, File, SourcePolicy, Text,
+    from_toml,
+};
 use crate::error::{Mistake, Span};
 use crate::sections::{self, DEFAULT_NAMESPACE, Part, part_at};
 use crate::{Field, duration, namespace};
@@ -114,6 +117,7 @@ impl<'a> Merged<'a> {
         let unset_ms = match name {
             "lease" => Some(DEFAULT_LEASE_MS),
             "unseen_for" => Some(DEFAULT_UNSEEN_FOR_MS),
+            "source_expiry" => Some(SourcePolicy::DEFAULT.expiry_ms),
             "coordinators_apart" => Some(DEFAULT_COORDINATORS_APART_MS),
             _ => None,
         };
@@ -125,6 +129,9 @@ impl<'a> Merged<'a> {
                 return Ok(());
             }
             None if unset_ms.is_some() && milliseconds(&value) == unset_ms => return Ok(()),
+            None if name == "source_tolerance" && share(&value) == Some(SourcePolicy::DEFAULT.tolerance) => {
+                return Ok(());
+            }
             None => format!("the namespace {DEFAULT_NAMESPACE} does not set it so"),
         };
         let help = format!("remove it here, and set it in the namespace {DEFAULT_NAMESPACE} alone");
@@ -144,6 +151,10 @@ fn field(name: &Key<'_>, entry: &Value<'_>) -> Result<Field, Mistake> {
 
 fn milliseconds(value: &Value<'_>) -> Option<u64> {
     duration::milliseconds(value.get_ref().as_str()?, &value.span()).ok()
+}
+
+fn share(value: &Value<'_>) -> Option<f64> {
+    f64::deserialize(value.clone().into_deserializer()).ok()
 }
 
 fn are_alike(a: &Value<'_>, b: &Value<'_>) -> bool {

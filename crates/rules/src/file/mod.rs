@@ -6,6 +6,7 @@ mod groups;
 mod limits;
 mod merge;
 mod rules;
+mod sources;
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ use toml::Spanned;
 use self::fields::FieldEntry;
 pub use self::freshness::{DurationField, Freshness};
 use self::rules::{RuleEntry, Rules};
+pub use self::sources::SourcePolicy;
 use crate::compile::Dialect;
 use crate::error::Mistake;
 use crate::sums::Requirement;
@@ -43,6 +45,8 @@ struct File {
     window: Option<Text>,
     lease: Option<Text>,
     unseen_for: Option<Text>,
+    source_tolerance: Option<Spanned<f64>>,
+    source_expiry: Option<Text>,
     coordinators_apart: Option<Text>,
     time_field: Option<Text>,
     // Off by default, since a backlog keeps its own time without it, and it turns away timeouts that are dated by their start.
@@ -103,6 +107,7 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
         unseen_for_ms,
         coordinators_apart_ms,
         freshness,
+        source_policy: sources::check(&file).map_err(|m| vec![m])?,
         weight_field: file.weight_field.as_ref().map(|path| path.get_ref().clone()),
         requirements,
         ..RuleSet::new(source.into(), lease_ms, fields, rules)

@@ -49,6 +49,31 @@ fn a_rule_has_the_fleets_unseen_for_unless_it_sets_its_own() {
 }
 
 #[test]
+fn the_tolerance_for_lagging_sources_is_a_share_under_one() {
+    let policy = |text: &str| {
+        RuleSet::parse(text).map(|it| (it.source_policy().tolerance, it.source_policy().expiry_ms))
+    };
+    assert_eq!(policy("").unwrap(), (0.2, 3_600_000));
+    assert_eq!(policy("source_tolerance = 0\nsource_expiry = '90s'").unwrap(), (0.0, 90_000));
+    for wrong in ["1", "20", "-0.1", "nan"] {
+        let error = policy(&format!("source_tolerance = {wrong}")).unwrap_err().to_string();
+        assert!(error.contains("from 0 up to"), "{error}");
+    }
+}
+
+#[test]
+fn a_rule_names_the_metrics_that_pass_its_tests() {
+    let set = RuleSet::parse(
+        "fields.__name__ = { type = 'string', default = '-' }\n[[rule]]\nname = 'r'\nabove = 1\n\
+         value = \"sum(__name__ == 'a_total') / sum(__name__ in ['b_bucket', '-'])\"",
+    )
+    .unwrap();
+    let named = [Some("a"), Some("a_total"), Some("b"), None, Some("c")]
+        .map(|it| set.names_metric(&set.rules()[0], it));
+    assert_eq!(named, [true, true, true, true, false]);
+}
+
+#[test]
 fn the_names_in_by_keep_their_running_order_unless_they_are_other_names() {
     let by = |lists: [&str; 3]| {
         let rules = lists.map(|list| format!("value = 'mean(x)'\nby = [{list}]"));

@@ -114,7 +114,7 @@ struct Source {
 }
 
 fn gap(from: Tick, through: Tick) -> Gap {
-    Gap { cause: Caveat::SourceDown, from, through, is_growing: false }
+    Gap { cause: Caveat::SourceDown, from, through, is_growing: false, ..Gap::WHOLE }
 }
 
 /// The exporter in a `scrape`'s default name, which is `HOST EXPORTER:PORT DIGEST`, with the host if it is on loopback.

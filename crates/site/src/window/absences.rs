@@ -139,6 +139,12 @@ impl Run {
     }
 
     fn gap(self, field: &Field, through: Tick) -> Gap {
-        Gap { cause: Caveat::AbsentField(field.name.clone()), from: self.first, through, is_growing: false }
+        Gap {
+            cause: Caveat::AbsentField(field.name.clone()),
+            from: self.first,
+            through,
+            is_growing: false,
+            ..Gap::WHOLE
+        }
     }
 }

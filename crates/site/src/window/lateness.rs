@@ -160,7 +160,7 @@ fn is_mostly_late((_, offered): &&(Tick, Offered)) -> bool {
 fn gap_over<'a>(mut newest_first: impl Iterator<Item = &'a (Tick, Offered)>) -> Option<Gap> {
     let &(through, _) = newest_first.next()?;
     let from = newest_first.last().map_or(through, |(tick, _)| *tick);
-    Some(Gap { cause: Caveat::LateRecords, from, through, is_growing: false })
+    Some(Gap { cause: Caveat::LateRecords, from, through, is_growing: false, ..Gap::WHOLE })
 }
 
 #[cfg(test)]

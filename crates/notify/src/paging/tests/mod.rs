@@ -543,6 +543,7 @@ fn coordinators_that_stay_too_far_apart_raise_one_ticket() {
 
 fn lately(accepted: u64, rejected: u64, late: u64) -> Option<InputHealth> {
     Some(InputHealth {
+        sources: Default::default(),
         recent: RecentInput { accepted, rejected, late, unreadable: 0 },
         ..InputHealth::default()
     })

@@ -60,6 +60,8 @@ fn window() -> impl Strategy<Value = Window> {
         from: Tick(tick / 2),
         through: Tick(tick),
         is_growing: false,
+        part: crate::Part::of((tick % 3) as f64 / 2.0),
+        is_nameless: tick % 5 == 0,
     });
     let unwatched =
         prop_oneof![Just(KeySet::ALL), vec(prop_oneof![0..6_u32, any::<u32>()], 0..6).prop_map(KeySet::of)];

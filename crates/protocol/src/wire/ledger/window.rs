@@ -1,6 +1,7 @@
 //! What a frame's sums are made of, given the same for the frame before.
 
 use super::coder::{Coder, Topic};
+use crate::gaps::size_codes;
 use crate::message::ledger::Window;
 use crate::wire::WireError;
 use crate::{Gaps, KeySet, Span};
@@ -29,11 +30,11 @@ impl Windows {
             None
         };
         if coder.flag(Topic::Span.given([3, 0]), window.gaps != self.gaps) {
-            let bytes = postcard::to_allocvec(&window.gaps).expect("a Vec takes any gaps");
-            coder.text(&mut self.gap_bytes, &bytes)?;
-            let bytes = Some(&self.gap_bytes).filter(|bytes| bytes.len() <= MAX_GAP_BYTES);
-            self.gaps =
-                bytes.and_then(|it| postcard::from_bytes(it).ok()).ok_or(WireError("gaps are malformed"))?;
+            coder.text(&mut self.gap_bytes, &gap_bytes(&window.gaps))?;
+            self.gaps = gaps_of(&self.gap_bytes).ok_or(WireError("gaps are malformed"))?;
+        } else if !self.gaps.is_empty() {
+            // A standby's copy of this state has the gaps without their sizes.
+            self.gaps = gaps_of(&self.gap_bytes).ok_or(WireError("gaps are malformed"))?;
         }
         let crowded = coder.flag(Topic::Span.given([4, 0]), window.crowded);
         if coder.flag(Topic::Span.given([5, 0]), window.unwatched != self.unwatched) {
@@ -56,4 +57,21 @@ impl Windows {
         let stayed = (0..).zip(old).filter(|(at, _)| left.binary_search(at).is_err()).map(|(_, hash)| *hash);
         Ok(KeySet::of(stayed.chain(joined)))
     }
+}
+
+/// Their sizes follow them, where an earlier reader does not look.
+fn gap_bytes(gaps: &Gaps) -> Vec<u8> {
+    let mut bytes = postcard::to_allocvec(gaps).expect("a Vec takes any gaps");
+    bytes.extend(size_codes(gaps.iter()).into_iter().flat_map(u16::to_le_bytes));
+    bytes
+}
+
+fn gaps_of(bytes: &[u8]) -> Option<Gaps> {
+    let (mut gaps, sizes) =
+        postcard::take_from_bytes::<Gaps>(bytes).ok().filter(|_| bytes.len() <= MAX_GAP_BYTES)?;
+    gaps.0
+        .iter_mut()
+        .zip(sizes.as_chunks().0)
+        .for_each(|(gap, code)| gap.set_size_code(u16::from_le_bytes(*code)));
+    Some(gaps)
 }
