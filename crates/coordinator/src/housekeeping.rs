@@ -113,6 +113,13 @@ fn narrate_stored(replica: &Replica, before: &Stored, after: &Stored) {
         let leader = after.leader.map(|leader| replica.name_of(leader));
         tracing::info!(term = after.term.0, leader, "a term began");
     }
+    let generation = after.generation();
+    if generation.began != before.generation().began && generation.is_restore() {
+        tracing::warn!(
+            generation = generation.began.0,
+            "the store was restored or lost, so every alert is judged afresh, and whatever is across pages once more"
+        );
+    }
     if after.rules.version != before.rules.version {
         tracing::info!(
             version = after.rules.version,

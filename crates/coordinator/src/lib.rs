@@ -36,5 +36,5 @@ pub use housekeeping::{CHECK_STORE_EVERY, SWEEP_EVERY};
 pub use links::Peer;
 pub use options::Options;
 pub use page_source::news_for_pager;
-pub use store::CopyArgs;
+pub use store::{CopyArgs, ForkArgs};
 pub use workers::WORKERS;

@@ -41,7 +41,7 @@ pub struct Options {
     /// Add any site that has a good certificate to the fleet, with the labels that it brings, unless it was retired
     #[arg(long)]
     pub admit_sites: bool,
-    /// Where a lone coordinator keeps its store. Replicas keep nothing but what is in etcd
+    /// Where a lone coordinator keeps its store. Any coordinator notes there what it has served, and so notices a restore
     #[arg(long, value_name = "DIR", required_unless_present = "etcd")]
     pub data: Option<PathBuf>,
     /// Where to serve the API and the dashboard

@@ -71,6 +71,8 @@ pub enum Cause {
     OutOfEpochs,
     #[error("this coordinator chose its last term before it knew the fleet's time")]
     ClockSet,
+    #[error("sites remember changes or edits that the store lacks, so it has been restored or lost")]
+    Restored,
 }
 
 /// Why a candidate or a leader returns to standby.

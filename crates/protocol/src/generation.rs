@@ -12,7 +12,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Epoch;
+use crate::{Edition, Epoch, SiteId, Tick};
 
 /// Tells one fleet's pages from another's. It outlasts restores and lost stores, since sites and coordinators remember it.
 /// It is 0 until a store's first claim.
@@ -31,6 +31,37 @@ impl FromStr for FleetId {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         u64::from_str_radix(text, 16).map(Self)
     }
+}
+
+/// An epoch that a leader has said was stored, and whose store that was. A site saves the last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Witnessed {
+    /// The epoch, or 0.
+    pub epoch: Epoch,
+    /// The fleet's id, or 0 if it is not known.
+    pub fleet: FleetId,
+}
+
+/// What a coordinator or some sites remember of a store. A store that lacks any of it has been restored or lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recollection {
+    /// The fleet's id, or 0 if it is not known.
+    pub fleet: FleetId,
+    /// An epoch that the store had reached.
+    pub epoch: Epoch,
+    /// An edition that it had, and a site that has followed that. A coordinator names [`SiteId::OUTSIDER`].
+    pub edition: Option<(SiteId, Edition)>,
+}
+
+/// What a claim knows besides the store's own content. That decides whether it begins a generation.
+#[derive(Clone, Debug, Default)]
+pub struct Recall {
+    /// What is remembered of the store.
+    pub recollections: Vec<Recollection>,
+    /// The id for a fleet that has none.
+    pub unused_id: FleetId,
+    /// Whether the store is a copy that is to be another fleet's, under that id.
+    pub is_fork: bool,
 }
 
 /// How a generation came about.
@@ -61,7 +92,7 @@ pub enum Review {
 pub struct Generation {
     /// The fleet's id.
     pub fleet: FleetId,
-    /// Its number. Every change with a lower epoch is of an earlier generation. It is 0 for a store that is older than generations.
+    /// Its number. Every change with a lower epoch is of an earlier generation. A fleet's first generation has 0.
     pub began: Epoch,
     /// How it came about.
     pub origin: Origin,
@@ -73,6 +104,11 @@ impl Generation {
     /// Whether the fleet has had an earlier one, whose pages may still be open.
     pub fn is_restore(&self) -> bool {
         self.origin == Origin::Restore
+    }
+
+    /// The end of the second in which it began.
+    pub(crate) fn start(&self) -> Tick {
+        Tick::at((self.began.term().0 + 1) * 1_000)
     }
 
     /// Whether the alerts of the rule and region with this digest have been judged since any restore.

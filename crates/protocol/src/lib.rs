@@ -29,6 +29,7 @@ mod own_limits;
 mod policy;
 mod progress;
 mod publish;
+mod recollections;
 mod renumbering;
 mod route;
 mod scope_status;
@@ -49,7 +50,7 @@ mod workers;
 pub use bounds::Bounds;
 pub use event::{Cause, CutTimes, Departure, Event};
 pub use gaps::{Caveat, Gap, GapKind, Gaps, Part, Uncovered};
-pub use generation::{FleetId, Generation, Origin, Review};
+pub use generation::{FleetId, Generation, Origin, Recall, Recollection, Review, Witnessed};
 pub use group_slots::GroupSlots;
 pub use group_sums::{
     Dictionary, GroupKeys, GroupSums, Integers, KeyBits, KeyFilter, PagedIntegers, Reserve, Row,

@@ -11,7 +11,7 @@ use std::ops::Range;
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Generation, SiteId, Tick};
+use crate::{Epoch, Generation, Recollection, Review, SiteId, Tick};
 
 /// A store lists this many editions. A site that has missed more edits than that is taken to be behind, and not ahead.
 const EDITIONS_MAX: usize = 256;
@@ -92,12 +92,9 @@ pub struct Lineage {
     /// The ticks over which sites are on maintenance, or a switch is due. An unknown edition from among them may have ended the
     /// one or made the other, although its digest is the same.
     pub maintenance: Range<Tick>,
-    /// Whether the store was restored or has lost an edit, and no leader has judged every alert since. Any of them may have been firing.
-    pub has_unknown_past: bool,
     /// The epochs that lie between its terms, the oldest first. No site holds one of them unless the store was restored.
     pub skipped: Vec<Range<Epoch>>,
-    /// For a digest of each rule and region, the tick through which its alerts were judged. After a restore, one that has
-    /// none has yet to be judged.
+    /// For a digest of each rule and region, the tick through which its alerts were judged.
     pub watermarks: BTreeMap<u64, Tick>,
     /// For the same digests, the tick through which the waits that [keep up](crate::store::AlertState::keeps_up) have gone on.
     /// It is stored only after every state from before it.
@@ -128,18 +125,32 @@ impl Lineage {
         self.current().is_some_and(is_alike) && !self.editions.contains(&edition)
     }
 
-    /// A term begins after these epochs.
+    /// A term begins after these epochs. Those from before the generation are no longer of interest.
     pub(crate) fn note_skipped(&mut self, epochs: Range<Epoch>) {
+        let epochs = epochs.start.max(Epoch(self.generation.began.0 + 1))..epochs.end;
         self.skipped.retain(|earlier| earlier.start < epochs.start);
-        self.skipped.push(epochs);
+        self.skipped.extend((!epochs.is_empty()).then_some(epochs));
         self.skipped.drain(..self.skipped.len().saturating_sub(SKIPPED_MAX));
     }
 
-    /// The store was restored. No further witness could add to that.
-    pub(crate) fn note_restore(&mut self) {
-        self.has_unknown_past = true;
-        self.skipped.clear();
-        self.watermarks.clear();
+    /// Whether a store whose `last` epoch is this lacks something that is remembered from its present generation.
+    pub(crate) fn was_restored(
+        &self,
+        last: Epoch,
+        Recollection { epoch, edition, .. }: Recollection,
+    ) -> bool {
+        let Generation { began, .. } = self.generation;
+        let lacks_epoch = epoch > last || self.skipped.iter().any(|epochs| epochs.contains(&epoch));
+        let lacks_edit = |(_, edition): (SiteId, Edition)| {
+            self.lacks(edition) && (began == Epoch(0) || edition.since >= self.generation.start())
+        };
+        (lacks_epoch && epoch > began) || (self.lost.is_none() && edition.is_some_and(lacks_edit))
+    }
+
+    /// Forgets how far the alerts of the last generation were judged.
+    pub(crate) fn begin(&mut self, generation: Generation) {
+        self.generation = generation;
+        (self.skipped, self.watermarks, self.waits_through) = Default::default();
     }
 
     /// Adds to `loss` how the fleet of a lost edition differs from the one in force.
@@ -196,7 +207,7 @@ impl Lineage {
     /// A site runs this edition. Nothing changes unless the store lacks it, and has heard of no later one.
     pub(crate) fn note_lost(&mut self, site: SiteId, edition: Edition) {
         if self.lacks(edition) && self.lost.is_none_or(|(_, lost)| lost < edition) {
-            (self.lost, self.has_unknown_past) = (Some((site, edition)), true);
+            (self.lost, self.generation.review) = (Some((site, edition)), Review::Pending([].into()));
             self.watermarks.clear();
         }
     }

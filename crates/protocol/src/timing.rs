@@ -46,7 +46,7 @@ pub const READ_LEASE_MS: u64 = 600;
 
 /// How often the sites' high-water marks are stored. Input that a site took within this time of a failover can be
 /// lost unnoticed.
-pub(crate) const MARKS_MS: u64 = 10_000;
+pub const MARKS_MS: u64 = 10_000;
 
 /// A site is mostly late if it has turned away most records of this span, 10 s.
 pub const LATE_SPAN_TICKS: u64 = 10_000 / TICK_MS;

@@ -14,7 +14,7 @@ use crate::outbox::Outbox;
 use crate::sites::SiteTracker;
 use crate::store::Commit;
 use crate::timing::MARKS_MS;
-use crate::{Change, Epoch, Now, SiteId};
+use crate::{Change, Epoch, FleetId, Now, SiteId, Witnessed};
 
 /// So many witnesses prove a restore. One alone may be lying.
 const WITNESSES: usize = 2;
@@ -25,44 +25,16 @@ const KEEPERS: usize = WITNESSES + 1;
 /// The least time between two rounds of telling them.
 const GAP_MS: u64 = 1_000;
 
-/// What the sites show of a restore.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Restore {
-    /// One site of several says so. That counts only for the alerts that rest on its word alone anyway.
-    /// The epochs that it says were lost end at this one. The store has no record of that, so every later leader hears it afresh.
-    Claimed(SiteId, Epoch),
-    /// Enough sites say so.
-    Proved,
-}
-
-impl Restore {
-    /// Whether the alerts over these sites must go by it.
-    pub fn counts_for(self, members: &[SiteId]) -> bool {
-        match self {
-            Self::Claimed(site, _) => members == [site],
-            Self::Proved => true,
-        }
-    }
-
-    /// The first epoch that is known to be from after it. An incident that has opened since is not in doubt.
-    pub fn date(self) -> Epoch {
-        match self {
-            Self::Claimed(_, end) => end,
-            Self::Proved => Epoch(u64::MAX),
-        }
-    }
-}
-
 /// One term's record of the epochs that sites hold.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Witnesses {
-    /// The last epoch that this term has stored.
-    stored: Epoch,
+    /// The last epoch that this term has stored, and the fleet's id.
+    stored: Witnessed,
     /// See [`crate::Lineage::skipped`]. A candidate has none.
     skipped: Vec<Range<Epoch>>,
     /// The latest epoch that each site has named.
-    named: BTreeMap<SiteId, Epoch>,
-    /// The sites whose epoch is skipped. Each keeps it until the store has a record of the restore.
+    named: BTreeMap<SiteId, Witnessed>,
+    /// The sites whose epoch is skipped. Each keeps it until a generation has begun.
     witnesses: BTreeSet<SiteId>,
     /// The least epoch that each keeper should hold.
     owed: BTreeMap<SiteId, Epoch>,
@@ -72,22 +44,40 @@ pub(crate) struct Witnesses {
 }
 
 impl Witnesses {
-    /// The claim is durable, and the store has skipped these epochs.
-    pub fn handle_claimed(&mut self, skipped: Vec<Range<Epoch>>, sites: &SiteTracker) -> Option<Restore> {
+    /// The claim is durable, and the store of this fleet has skipped these epochs.
+    pub fn handle_claimed(&mut self, fleet: FleetId, skipped: Vec<Range<Epoch>>) {
+        self.stored.fleet = fleet;
         self.set_skipped(skipped);
-        self.restore(sites)
     }
 
-    /// A site's report names this epoch. Gives what that shows, if it is news.
-    pub fn handle_named(&mut self, site: SiteId, epoch: Epoch, sites: &SiteTracker) -> Option<Restore> {
-        let named = *self.named.entry(site).and_modify(|it| *it = epoch.max(*it)).or_insert(epoch);
+    /// A site's report names this epoch. True if that makes it a witness.
+    pub fn handle_named(&mut self, site: SiteId, named: Witnessed) -> bool {
+        let named = self.named.entry(site).and_modify(|it| *it = named.max(*it)).or_insert(named).epoch;
         if self.owed.get(&site).is_some_and(|owed| named < *owed) {
             self.untold.insert(site);
         } else {
             self.untold.remove(&site);
         }
-        let is_news = self.is_skipped(named) && self.witnesses.insert(site);
-        (is_news && self.witnesses.len() <= WITNESSES).then(|| self.restore(sites)).flatten()
+        self.is_skipped(named) && self.witnesses.insert(site)
+    }
+
+    /// The sites that name an epoch which the store has lost.
+    pub fn all(&self) -> &BTreeSet<SiteId> {
+        &self.witnesses
+    }
+
+    /// Such an epoch, if enough sites name one.
+    pub fn lost_epoch(&self, sites: &SiteTracker) -> Option<Epoch> {
+        let first = self.witnesses.first()?;
+        (self.witnesses.len() >= sites.members().take(WITNESSES).count()).then(|| self.named[first].epoch)
+    }
+
+    /// The id that the sites know the fleet by, or 0. If any has the store's own, those with another have come from another fleet.
+    pub fn fleet(&self) -> FleetId {
+        let with_an_id = self.named.values().filter(|it| it.fleet != FleetId(0));
+        with_an_id
+            .max_by_key(|it| (it.fleet == self.stored.fleet, it.epoch))
+            .map_or(FleetId(0), |it| it.fleet)
     }
 
     /// A commit is durable. The keepers of a change are among its own sites, since a later leader judges its alert as
@@ -95,7 +85,7 @@ impl Witnesses {
     pub fn handle_committed(&mut self, commit: &Commit, rules: &RuleSet, sites: &SiteTracker) {
         commit.lineage.iter().for_each(|lineage| self.set_skipped(lineage.skipped.clone()));
         let vital = commit.changes.iter().filter(|change| needs_keepers(change, rules));
-        self.stored = commit.changes.last().map_or(self.stored, |change| change.epoch);
+        self.stored.epoch = commit.changes.last().map_or(self.stored.epoch, |change| change.epoch);
         let mut cuts =
             Vec::from_iter(vital.map(|it| it.status.decision().map_or(&[][..], |it| &it.cut.inputs)));
         cuts.dedup_by(|a, b| std::ptr::eq(*a, *b));
@@ -108,15 +98,15 @@ impl Witnesses {
             {
                 keepers.insert(site);
             }
-            self.owed.extend(keepers.iter().map(|site| (*site, self.stored)));
+            self.owed.extend(keepers.iter().map(|site| (*site, self.stored.epoch)));
             self.untold.extend(keepers);
         }
     }
 
     /// The epoch for a site to save. It is 0 as long as the site's own may be needed as evidence.
-    pub fn epoch_for(&self, site: SiteId) -> Epoch {
+    pub fn epoch_for(&self, site: SiteId) -> Witnessed {
         let is_free = self.named.contains_key(&site) && !self.witnesses.contains(&site);
-        if is_free { self.stored } else { Epoch(0) }
+        if is_free && self.stored.epoch > Epoch(0) { self.stored } else { Witnessed::default() }
     }
 
     /// Tells the keepers that lack an epoch.
@@ -133,18 +123,11 @@ impl Witnesses {
     fn set_skipped(&mut self, skipped: Vec<Range<Epoch>>) {
         self.skipped = skipped;
         self.witnesses =
-            self.named.iter().filter(|(_, epoch)| self.is_skipped(**epoch)).map(|(site, _)| *site).collect();
+            self.named.iter().filter(|(_, it)| self.is_skipped(it.epoch)).map(|(site, _)| *site).collect();
     }
 
     fn is_skipped(&self, epoch: Epoch) -> bool {
         self.skipped.iter().any(|epochs| epochs.contains(&epoch))
-    }
-
-    fn restore(&self, sites: &SiteTracker) -> Option<Restore> {
-        let is_proved = self.witnesses.len() >= sites.members().take(WITNESSES).count();
-        let site = *self.witnesses.first()?;
-        let lost = self.skipped.iter().find(|epochs| epochs.contains(&self.named[&site]))?;
-        Some(if is_proved { Restore::Proved } else { Restore::Claimed(site, lost.end) })
     }
 }
 

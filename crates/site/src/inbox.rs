@@ -4,7 +4,7 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use safezone_protocol::message::Predecessor;
-use safezone_protocol::{Edition, Epoch, LogId, Term, Tick};
+use safezone_protocol::{Edition, LogId, Term, Tick, Witnessed};
 use safezone_rules::RuleSet;
 use tokio::sync::oneshot;
 
@@ -83,7 +83,7 @@ pub struct Requests {
     pub inquiries: Vec<Inquiry>,
     pub term: Option<Term>,
     pub edition: Option<Edition>,
-    pub witnessed: Epoch,
+    pub witnessed: Witnessed,
     pub rules: Option<Arc<RuleSet>>,
     /// Rules that a coordinator has told a site that is no member.
     pub seed: Option<Arc<RuleSet>>,

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use safezone_protocol::message::{LaterStarts, Predecessor, Start};
-use safezone_protocol::{Edition, Epoch, Gaps, LogId, Term, Tick};
+use safezone_protocol::{Edition, Epoch, FleetId, Gaps, LogId, Term, Tick, Witnessed};
 use serde::{Deserialize, Serialize};
 
 use crate::excess::Excess;
@@ -37,6 +37,9 @@ pub struct State {
     /// The latest epoch that a leader has said was stored.
     #[serde(default)]
     pub witnessed: Epoch,
+    /// The id of the fleet whose epoch that is.
+    #[serde(default)]
+    pub fleet: FleetId,
     /// The boot of the machine that `horizon` was measured in.
     pub boot: Option<String>,
     /// Where the steady clock of that boot stood.
@@ -101,6 +104,10 @@ impl State {
     /// Whether the steady clock has run on since it was saved.
     pub fn is_of_this_boot(&self) -> bool {
         self.boot.is_some() && self.boot == safezone_net::boot_id()
+    }
+
+    pub fn witnessed(&self) -> Witnessed {
+        Witnessed { epoch: self.witnessed, fleet: self.fleet }
     }
 
     pub fn renew_log(&mut self) {

@@ -34,6 +34,7 @@ const WORKERS: Workers = Workers(|jobs| {
     share_out(cores.min(CHECKING_THREADS), jobs.into_iter(), |job| job());
 });
 
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 enum Event {
     Up(mpsc::Sender<FromSite>),
     Message(ToSite),

@@ -92,7 +92,7 @@ fn main() -> anyhow::Result<()> {
     let seed = Stored::new(Rules { version: 1, set: Arc::new(RuleSet::parse("")?) }, Arc::default());
     let (writer, copy) = (Writer::new(CoordinatorId(0), 1), LocalCopy::new(seed, RETENTION));
     let mut rig = Rig { writer, copy, records: Vec::new(), stages: Stages::default() };
-    rig.carry_out(Request::Claim { expected: Term(0), term: TERM })?;
+    rig.carry_out(Request::Claim { expected: Term(0), term: TERM, recall: Default::default() })?;
     for phase in [Phase::Open, Phase::Ended] {
         let before = rig.records.len();
         for keys in keys.chunks(KEYS_PER_COMMIT) {

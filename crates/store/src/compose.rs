@@ -2,12 +2,12 @@
 
 use foldhash::{HashMap, HashSet};
 use safezone_protocol::store::{AlertState, Commit, Member, StateRow, Stored};
-use safezone_protocol::{AlertId, Epoch, Phase, SiteId, Term};
+use safezone_protocol::{AlertId, Epoch, Phase, Recall, SiteId, Term};
 use safezone_rules::RuleSet;
 
 use crate::ended::Ended;
 use crate::json::{Edit, Subject};
-use crate::record::{CheckpointPart, Draft, Packed, Stamp};
+use crate::record::{CheckpointPart, Draft, Epochs, Packed, Stamp};
 
 /// A record takes no further change once it is this large before compression. etcd's default limit is 1.5 MiB.
 const FULL_BYTES: usize = 768 << 10;
@@ -19,6 +19,9 @@ const SPARE_BYTES_PER_MEMBER: usize = 48;
 
 /// A retired site keeps its mark, and is in no cut.
 const SPARE_BYTES_PER_RETIRED: usize = 40;
+
+/// A claim that begins a generation lists the incidents that end with the last, until they take as much as a part of a checkpoint.
+const ENDED_BYTES: usize = 128 << 10;
 
 type StateUpdate = (AlertId, Option<AlertState>);
 
@@ -65,8 +68,36 @@ pub struct Base {
 impl Base {
     /// A claim restates all that is in force. That seeds an empty store, mends one that went backward, and brings
     /// every copy to agree with the new leader's.
-    pub fn claim(&self, stamp: Stamp, mended_in: Term) -> anyhow::Result<Packed> {
+    ///
+    /// One that begins a generation holds a whole checkpoint with nothing in it, which takes every alert out of every copy.
+    pub fn claim(mut self, stamp: Stamp, mended_in: Term, recall: &Recall) -> anyhow::Result<Packed> {
+        let alerts = self.stored.alerts.clone();
+        let begins_generation = self.stored.prepare_claim(stamp.term, recall);
+        if begins_generation {
+            self.restated_in = stamp.term;
+            self.checkpoint = Some(CheckpointPart {
+                is_first: true,
+                states: Vec::new(),
+                in_force: Some(Epochs::default()),
+            });
+        }
         let mut draft = self.draft(stamp);
+        if begins_generation {
+            draft.set_last_sums(&self.stored.last_sums);
+            let incidents =
+                alerts.rows().filter_map(|row| Some((row, row.incident().filter(|it| it.is_numbered())?)));
+            for (row, incident) in incidents {
+                if draft.bytes() >= ENDED_BYTES {
+                    break;
+                }
+                let at_unix_ms = (stamp.term.0 * 1_000).max(incident.started_at_unix_ms);
+                draft.push_ended(Ended {
+                    alert: row.id(),
+                    incident: incident.in_phase(Phase::Ended),
+                    at_unix_ms,
+                });
+            }
+        }
         draft.set_rules(&self.stored.rules, Vec::new());
         draft.set_fleet(&self.stored.fleet);
         draft.set_tables(&self.stored.tables);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use foldhash::HashSet;
 use safezone_protocol::store::{Inheritance, Rules, Stored};
-use safezone_protocol::{Epoch, Status, Term, Workers};
+use safezone_protocol::{Epoch, FleetId, Status, Term, Workers};
 use safezone_rules::RuleSet;
 
 use crate::Published;
@@ -344,7 +344,11 @@ impl LocalCopy {
         if let Some(fleet) = record.fleet {
             (self.stored.fleet, self.fleet_record) = (fleet, stamp);
         }
-        if let Some(lineage) = record.lineage {
+        if let Some(mut lineage) = record.lineage {
+            // During an upgrade, a leader of the last release may store it without one.
+            if lineage.generation.fleet == FleetId(0) {
+                Arc::make_mut(&mut lineage).generation = self.stored.generation().clone();
+            }
             (self.stored.lineage, self.lineage_record) = (lineage, stamp);
         }
         if let Some(marks) = record.marks {

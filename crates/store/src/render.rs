@@ -284,7 +284,11 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
         Reason::StoreBehind(site) => format!(
             "the store has lost an edit of the rules, the tables or the fleet that {} has followed; put them back with \
              `safezone store restore`, or edit them again and run `safezone store confirm`",
-            if *site == SiteId::OUTSIDER { "a site that it lacks".into() } else { name(site) }
+            if *site == SiteId::OUTSIDER {
+                "a coordinator, or a site that it lacks,".into()
+            } else {
+                name(site)
+            }
         ),
         Reason::Unrecognized => "the leader runs a newer release; ask it why".into(),
         Reason::Undefined(Undefined::TooFewRecords) => "the window holds no records, or too few".into(),

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use safezone_protocol::store::{Reply, Request, Stored};
-use safezone_protocol::{CoordinatorId, Term};
+use safezone_protocol::{CoordinatorId, Epoch, Term};
 
 use crate::json::Edit;
 use crate::record::{Packed, Stamp};
@@ -92,12 +92,13 @@ impl Writer {
         };
         let (expected, composed) = match (&*writing.request, &writing.progress) {
             (&Request::Claim { expected, .. }, _) if leads => {
-                if !self.continuity.holds_for(expected, base.stored.epoch) {
+                let is_new = base.stored.generation().began == Epoch::start_of(term);
+                if is_new || !self.continuity.holds_for(expected, base.stored.epoch) {
                     (self.restated_in, base.stored.inherited) = (term, None);
                 }
                 return Step::Reply(Reply::Claimed(base.stored));
             }
-            (&Request::Claim { expected, .. }, progress)
+            (&Request::Claim { expected, ref recall, .. }, progress)
                 if known.term <= expected && known.term.max(base.stored.epoch.term()) < term =>
             {
                 let mut follows = known;
@@ -111,7 +112,7 @@ impl Writer {
                 if mended_in > base.restated_in {
                     base.restated_in = term;
                 }
-                (follows, base.claim(stamp, mended_in).map(|record| (record, true)))
+                (follows, base.claim(stamp, mended_in, recall).map(|record| (record, true)))
             }
             (Request::Commit(_), Progress::Stored) => return Step::Reply(Reply::Committed),
             (Request::Commit(commit), Progress::Ready) if leads => {

@@ -59,9 +59,7 @@ impl CopyArgs {
     }
 }
 
-async fn patiently<T>(request: impl Future<Output = T>) -> anyhow::Result<T> {
+pub(super) async fn patiently<T>(request: impl Future<Output = T>) -> anyhow::Result<T> {
     let answer = tokio::time::timeout(PATIENCE, request).await;
-    answer.ok().context(
-        "etcd does not answer; check --etcd and --credentials, and run this again to finish the copy",
-    )
+    answer.ok().context("etcd does not answer; check --etcd and --credentials, and run this again")
 }

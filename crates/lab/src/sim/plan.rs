@@ -78,6 +78,9 @@ pub struct Plan {
     /// Has coordinators send nothing about their mirrors, so that sites restate everything at a takeover.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_no_mirror: bool,
+    /// Whether a coordinator's own file outlasts its process. Without it, only the sites and the other coordinators can show a restore.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub keeps_served: bool,
     // Off by default. `sim --checkpoints` turns it on, and the comment there says when to.
     /// Has sites restart from checkpoints, and fill new rules from only the last ten minutes of their logs where that is enough.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -109,6 +112,7 @@ impl Plan {
             episodes: Vec::new(),
             acks_before_fsync: false,
             has_no_mirror: false,
+            keeps_served: false,
             has_checkpoints: false,
         }
     }

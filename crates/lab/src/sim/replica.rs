@@ -9,7 +9,7 @@ use safezone_protocol::message::mirror::{Mirroring, Word};
 use safezone_protocol::message::{Directive, FromSite, Lane, PeerMessage, ToSite};
 use safezone_protocol::store::Request;
 use safezone_protocol::wire::max_report_bytes;
-use safezone_protocol::{CoordinatorId, MachineTime, SiteId, View};
+use safezone_protocol::{CoordinatorId, FleetId, MachineTime, Recollection, SiteId, View};
 use safezone_simnet::{Link, Node, Segment, Socket};
 use safezone_store::record::Stamp;
 use safezone_store::{Leased, LocalCopy, MemoryLog, Retention, Step, StreamGrace, Writer, Writing};
@@ -44,6 +44,8 @@ pub struct Replica {
     /// What an episode is waiting for. It is taken when it comes.
     pub cue: Option<Cue>,
     pub process: Option<Process>,
+    /// The file in which it remembers the store.
+    pub served: Recollection,
     index: usize,
     /// Counts its processes, and their requests.
     serial: u64,
@@ -87,7 +89,7 @@ pub struct Process {
 impl Replica {
     pub fn new(outside: &mut Outside, index: usize) -> Self {
         let clock = Clock::new(&mut outside.agenda, outside.plan.skew_ms);
-        Self { clock, cue: None, process: None, index, serial: 0 }
+        Self { clock, cue: None, process: None, served: Recollection::default(), index, serial: 0 }
     }
 
     fn node(&self) -> Node {
@@ -129,6 +131,8 @@ impl Replica {
         let told = copy.stamp;
         self.serial += 1;
         let incarnation = self.serial * coordinators as u64 + self.index as u64;
+        let served = if outside.plan.keeps_served { self.served } else { Recollection::default() };
+        machine.recall(now, served, FleetId(incarnation));
         self.process = Some(Process {
             machine,
             max_report_bytes: max_report_bytes(&copy.stored.rules.set, outside.plan.bounds),
@@ -164,6 +168,10 @@ impl Replica {
             (ReplicaTimer::Boot(since_ms), _) => self.boot(outside, since_ms),
             (_, None) => {}
             (ReplicaTimer::Step, Some(process)) => {
+                let stored = &process.copy.stored;
+                if process.told != process.copy.stamp && !stored.is_behind(self.served) {
+                    self.served = stored.recollection();
+                }
                 process.step(outside, now, id);
                 outside.wake(node, STEP_MS..=STEP_MS, Input::Replica(ReplicaTimer::Step));
             }

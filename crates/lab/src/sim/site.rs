@@ -8,7 +8,7 @@ use rand::Rng;
 use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
 use safezone_protocol::message::{FromSite, LaterStarts, Predecessor, Start, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
-use safezone_protocol::{Caveat, CoordinatorId, Edition, Epoch, LogId, Now, Span, Term, Tick};
+use safezone_protocol::{Caveat, CoordinatorId, Edition, LogId, Now, Span, Term, Tick, Witnessed};
 use safezone_rules::{Batch, RuleSet};
 use safezone_simnet::{Link, Network, Node, Segment, Socket};
 use safezone_site::RECORD_TICKS;
@@ -84,7 +84,7 @@ struct Log {
     last_heard: Option<Predecessor>,
     term: Term,
     edition: Option<Edition>,
-    witnessed: Epoch,
+    witnessed: Witnessed,
     limits: Arc<safezone_protocol::site::FollowedLimits>,
     rules: Arc<RuleSet>,
     /// It is turned into bytes only if a restart reads it.
@@ -553,7 +553,7 @@ impl Log {
             last_heard: None,
             term: Term(0),
             edition: None,
-            witnessed: Epoch(0),
+            witnessed: Witnessed::default(),
             limits: Arc::default(),
             rules,
             checkpoint: None,

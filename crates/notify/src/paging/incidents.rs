@@ -98,7 +98,8 @@ impl Incidents {
         }
         // Each term adds to the skipped epochs, and a restore that is proved empties them. Its unknown past may be over at once.
         let lineage = &news.stored.lineage;
-        book.adoptions.is_loss_proved |= lineage.has_unknown_past || lineage.skipped.is_empty();
+        book.adoptions.is_loss_proved |=
+            lineage.generation.review != safezone_protocol::Review::Done || lineage.skipped.is_empty();
         self.tables.clone_from(&news.stored.tables);
         let has_new_rules = self.rules.as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, set));
         if has_new_rules {

@@ -250,7 +250,7 @@ impl PagingState {
         }
         let start = Epoch::start_of(takeover.term);
         // Mending a restore can take several terms.
-        if is_old || is_cold || news.stored.lineage.has_unknown_past {
+        if is_old || is_cold || news.stored.generation().review != safezone_protocol::Review::Done {
             paging.book.adoptions = Adoptions::after_a_loss_before(start);
         }
         if is_old || is_cold {

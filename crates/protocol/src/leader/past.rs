@@ -7,13 +7,14 @@ use super::rules::{Monitored, RunningRule};
 use crate::monitor::{LastSums, Monitor, Prover, Scope, may_fire_on_silence};
 use crate::store::Stored;
 use crate::timing::READ_LEASE_MS;
-use crate::witnesses::Restore;
-use crate::{Lineage, Now, TICK_MS, Tick, View};
+use crate::{Now, TICK_MS, Tick, View};
 
 impl Leader {
     /// The store's watermarks are written with its marks, and so are seconds old. The last leader's view says that it went on judging.
     pub(super) fn recall_watermarks(&mut self, now: Now, stored: &Stored, last_view: Option<&View>) {
         let written = stored.marks.values().map(|mark| mark.tick).max();
+        // If the store lacked an edit, its rules have been judged only since that was made again.
+        let restored = stored.generation().start().max(stored.lineage.current().unwrap_or_default().since);
         let rows_since = stored.lineage.rows_since();
         for (monitor, scope) in self.monitors_mut() {
             let known = stored.lineage.watermarks.get(&monitor.names().digest()).copied();
@@ -21,8 +22,8 @@ impl Leader {
             if let Some(tick) = known.filter(|_| monitor.rule().has_own_limits()) {
                 monitor.start_no_wait_before(tick.max(rows_since - 1).min(now.tick() - 1));
             }
-            if known.is_none() && stored.lineage.has_unknown_past {
-                monitor.go_on_from(now, None, scope);
+            if known.is_none() && !stored.generation().has_judged(monitor.names().digest()) {
+                monitor.lose_past(restored.min(now.tick()), scope);
             } else if let Some(tick) = known.or(written) {
                 let cadence = monitor.cadence();
                 let was_current = Some(tick + cadence.deadline_ms / TICK_MS + cadence.interval) >= written;
@@ -31,29 +32,9 @@ impl Leader {
                 let served = last_view
                     .filter(serves)
                     .map(|view| Tick::at(view.until_unix_ms.saturating_sub(READ_LEASE_MS)));
-                monitor.go_on_from(now, served.max(Some(tick)), scope);
+                monitor.go_on_from(served.unwrap_or(tick).max(tick).min(now.tick()));
             }
         }
-    }
-
-    /// The store has gone backward, so any alert may have fired or recovered without a trace in it.
-    pub(crate) fn note_restore(&mut self, now: Now, restore: Restore) {
-        self.finish_steps(now);
-        if restore == Restore::Proved {
-            self.publisher.edit_lineage(Lineage::note_restore);
-            let began = now.earlier(now.steady_ms - self.assumed.1).tick() - 1;
-            self.sites.date_absences_from(began);
-            self.monitors_mut().for_each(|(monitor, _)| monitor.date_absences_from(began));
-        }
-        let monitors = self.monitors_mut().filter(|(_, scope)| restore.counts_for(&scope.members));
-        monitors.for_each(|(monitor, scope)| monitor.note_restore(now, restore.date(), scope));
-        self.orders.announce();
-    }
-
-    /// An operator has given up what the store has lost.
-    pub(super) fn start_afresh(&mut self, now: Now) {
-        self.finish_steps(now);
-        self.monitors_mut().for_each(|(monitor, scope)| monitor.start_afresh(scope));
     }
 
     /// The store may have lost the ends of the waits that it holds.
@@ -61,7 +42,7 @@ impl Leader {
         self.monitors_mut().for_each(|(monitor, _)| monitor.doubt_waits());
     }
 
-    /// See [`Lineage::waits_through`]. A rule that `has_unstored_states` keeps the ticks that it has in the store.
+    /// See [`crate::Lineage::waits_through`]. A rule that `has_unstored_states` keeps the ticks that it has in the store.
     pub(super) fn waits_through(&self, has_unstored_states: impl Fn(&str) -> bool) -> BTreeMap<u64, Tick> {
         let of_monitor = |it: &Monitored| {
             let (tick, digest) = (it.monitor().waits_through(), it.monitor().names().digest());
@@ -79,7 +60,7 @@ impl Leader {
         }
     }
 
-    fn monitors_mut(&mut self) -> impl Iterator<Item = (&mut Monitor<dyn Prover>, &Scope)> {
+    pub(super) fn monitors_mut(&mut self) -> impl Iterator<Item = (&mut Monitor<dyn Prover>, &Scope)> {
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         monitored.map(|it| (&self.scopes[it.scope], it)).map(|(scope, it)| (it.monitor_mut(), scope))
     }
@@ -99,7 +80,7 @@ pub(super) fn last_sums(now: Now, running: &[RunningRule]) -> LastSums {
     all
 }
 
-/// See [`Lineage::watermarks`]. The past does not matter to a rule that goes by its latest value alone.
+/// See [`crate::Lineage::watermarks`]. The past does not matter to a rule that goes by its latest value alone.
 pub(super) fn watermarks(running: &[RunningRule]) -> BTreeMap<u64, Tick> {
     let has_memory = |it: &&RunningRule| {
         it.rule.for_ms > 0 || it.rule.keep_firing_for_ms > 0 || it.rule.may_recover_elsewhere()

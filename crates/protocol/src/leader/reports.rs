@@ -27,8 +27,8 @@ impl Leader {
         let Some(accepted) = self.sites.handle_report(arrived, site, arrival, &report) else { return };
         let is_detour = self.sites.addressee(site).via.is_some_and(|via| Some(via) != old_via);
         let is_urgent_detour = is_detour && self.has_urgent_bytes_with(now, site);
-        if let Some(restore) = self.witnesses.handle_named(site, report.witnessed, &self.sites) {
-            self.note_restore(now, restore);
+        if self.witnesses.handle_named(site, report.witnessed) {
+            self.heed_lone_witness(now);
         }
         // A keyed rule has a budget of its own.
         let is_only_keyed = report.samples.is_empty() && !report.ledgers.is_empty();

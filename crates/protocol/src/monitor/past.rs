@@ -1,15 +1,16 @@
 //! How far one monitor's alerts have been judged. Later ticks are unknown, and an alert that is across after them is too.
 
-use super::Scope;
-use crate::{Cut, SiteId, Tick};
+use super::alert::Alert;
+use super::{Monitor, Prover, Scope};
+use crate::{Cut, Reason, SiteId, TICK_MS, Tick};
 
 /// Why what is found at a round may have fired already.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Unjudged {
     /// Nobody judged the ticks before it.
     Gap,
-    /// The store has lost what became of the alerts, which the leader found out at this tick.
-    Lost(Tick),
+    /// The store has lost what became of the alerts. Until this tick, `keep_firing_for` may be holding any, whatever its value.
+    Lost(Option<Tick>),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -60,7 +61,10 @@ impl Past {
 
     /// All keys have been settled at `tick`, with the sites of `cut`.
     pub fn settle(&mut self, tick: Tick, cut: &Cut, scope: &Scope) {
-        let Self::Unknown { unheard, .. } = self else { return };
+        let Self::Unknown { unheard, cause, .. } = self else { return };
+        if matches!(*cause, Unjudged::Lost(kept_until) if Some(tick) < kept_until) {
+            return;
+        }
         let is_left_out = |site: &SiteId| scope.present.binary_search(site).is_ok() && !cut.covers(*site);
         unheard.retain(|site| scope.missing_since(*site).is_some() || is_left_out(site));
         if unheard.is_empty() {
@@ -71,6 +75,11 @@ impl Past {
     /// Whether the store has lost it, and the keys have yet to be settled with this site.
     pub fn is_lost_at(&self, site: SiteId) -> bool {
         matches!(self, Self::Unknown { cause: Unjudged::Lost(_), unheard, .. } if unheard.binary_search(&site).is_ok())
+    }
+
+    /// Why no alert can be SAFE yet, if `keep_firing_for` may still be holding any of them.
+    pub fn blindness(&self) -> Option<Reason> {
+        matches!(self.cause(), Some(Unjudged::Lost(Some(_)))).then_some(Reason::UnknownPast)
     }
 
     pub fn cause(&self) -> Option<Unjudged> {
@@ -95,5 +104,30 @@ impl Past {
             Self::Empty | Self::Unknown { cause: Unjudged::Lost(_), .. } => None,
             Self::Judged(judged) | Self::Unknown { judged, .. } => Some(judged),
         }
+    }
+}
+
+impl<P: Prover + ?Sized> Monitor<P> {
+    /// Earlier leaders have judged its alerts through this tick.
+    pub fn go_on_from(&mut self, watermark: Tick) {
+        self.past = Past::Judged(watermark);
+    }
+
+    /// The store has lost what became of its alerts until this tick. None is SAFE until it has been back for `keep_firing_for`.
+    pub fn lose_past(&mut self, until: Tick, scope: &Scope) {
+        let kept_ticks = self.rule().keep_firing_for_ms.div_ceil(TICK_MS);
+        self.past.doubt(Unjudged::Lost((kept_ticks > 0).then(|| until + kept_ticks)), Tick(0), scope);
+        self.reconsider(|_| (), scope);
+    }
+
+    /// An operator has given up the past, so its unknown alerts start as calm ones.
+    pub fn start_afresh(&mut self, scope: &Scope) {
+        self.past = Past::Empty;
+        self.reconsider(Alert::start_afresh, scope);
+    }
+
+    fn reconsider(&mut self, change: impl Fn(&mut Alert) + Copy, scope: &Scope) {
+        self.keys.change_all(|_, watch| watch.reconsider(change));
+        self.needs = self.find_needs(scope);
     }
 }

@@ -27,7 +27,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// What its sites put in doubt, and what they keep it from seeing.
     pub(super) fn doubts_in(&self, ended: Tick, scope: &Scope) -> (Option<Reason>, Option<Reason>) {
         let blindness = self.store_lacks(scope).or_else(|| scope.blindness(self.subject.index));
-        (self.doubt_at(ended, scope), blindness.or_else(|| scope.missing_past(self.rule(), ended)))
+        let blindness = blindness.or_else(|| scope.missing_past(self.rule(), ended));
+        (self.doubt_at(ended, scope), blindness.or_else(|| self.past.blindness()))
     }
 
     fn doubt_at(&self, tick: Tick, scope: &Scope) -> Option<Reason> {

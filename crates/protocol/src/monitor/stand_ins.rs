@@ -318,13 +318,6 @@ impl StandIns {
         self.never_heard.clone_from(&old.never_heard);
     }
 
-    /// No absence counts from before this tick.
-    pub fn date_from(&mut self, tick: Tick) {
-        self.by_site.values_mut().for_each(|stand_in| stand_in.since = stand_in.since.max(tick));
-        self.never_heard = NeverHeard::default();
-        self.has_news = true;
-    }
-
     pub fn recall(&mut self, site: SiteId, word: LastWord) {
         self.recalled.insert(site, word);
     }

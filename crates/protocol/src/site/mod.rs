@@ -34,8 +34,8 @@ use crate::message::{
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
 use crate::{
-    Bounds, Caveat, CoordinatorId, Edition, Epoch, Gaps, LogId, Now, SealedTick, SourcesSummary, Term, Tick,
-    Uncounted,
+    Bounds, Caveat, CoordinatorId, Edition, Gaps, LogId, Now, SealedTick, SourcesSummary, Term, Tick,
+    Uncounted, Witnessed,
 };
 
 /// Within this time a report has left, so that the site can turn to long work.
@@ -67,7 +67,7 @@ pub struct Boot {
     /// The last edition that it saved.
     pub edition: Option<Edition>,
     /// The last epoch that it saved, or 0.
-    pub witnessed: Epoch,
+    pub witnessed: Witnessed,
     /// The last rules that it saved, or else its configuration file's.
     pub rules: Arc<RuleSet>,
 }
@@ -83,7 +83,7 @@ pub enum Output {
     /// The same for an edition.
     SaveEdition(Edition),
     /// The same for an epoch.
-    SaveEpoch(Epoch),
+    SaveEpoch(Witnessed),
     /// Save these for the next process's [`Site::recall_limits`]. Nothing waits for it.
     SaveLimits(Arc<FollowedLimits>),
     /// A leader has checked the log. Forget the starts that were saved for the next [`Boot`], and save
@@ -109,7 +109,7 @@ pub struct Site {
     process: Process,
     term: Term,
     edition: Option<Edition>,
-    witnessed: Epoch,
+    witnessed: Witnessed,
     /// The rules that ticks are sealed with. They differ from the plan's only while the leader's store lacks `edition`. The
     /// site then keeps all its sums, and answers for those of the leader's rules that it runs too.
     running: Arc<RuleSet>,
@@ -417,10 +417,10 @@ impl Site {
         }
     }
 
-    fn witness(&mut self, epoch: Epoch) {
-        if epoch > self.witnessed {
-            self.witnessed = epoch;
-            self.outputs.push_back(Output::SaveEpoch(epoch));
+    fn witness(&mut self, stored: Witnessed) {
+        if stored > self.witnessed {
+            self.witnessed = stored;
+            self.outputs.push_back(Output::SaveEpoch(stored));
         }
     }
 

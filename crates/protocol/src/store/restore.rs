@@ -1,8 +1,10 @@
-//! What a store says of its generation, and of the pages of earlier ones.
+//! How a claim begins a generation, and what a store then says of the pages of earlier ones.
 
-use super::Stored;
+use std::sync::Arc;
+
+use super::{Alerts, OfGroup, Stored};
 use crate::generation::scope_digest;
-use crate::{AlertId, Generation, Review};
+use crate::{AlertId, Epoch, FleetId, Generation, Origin, Recall, Recollection, Review, SiteId, Term};
 
 impl Stored {
     /// The generation that it is in.
@@ -32,5 +34,71 @@ impl Stored {
     /// Whether every page of an earlier generation has a successor, or may end.
     pub fn may_end_all_older_pages(&self) -> bool {
         self.is_confirmed() && self.generation().review == Review::Done
+    }
+}
+
+impl Stored {
+    /// What a coordinator should remember of it, in a file of its own.
+    pub fn recollection(&self) -> Recollection {
+        let Generation { fleet, began, .. } = *self.generation();
+        let edition = self.lineage.lost.map(|(_, lost)| lost).or(self.lineage.current());
+        Recollection {
+            fleet,
+            epoch: self.epoch.max(began),
+            edition: edition.map(|it| (SiteId::OUTSIDER, it)),
+        }
+    }
+
+    /// Whether a claim would learn anything from what a coordinator remembers. That counts only if it is of this fleet, and the
+    /// store has not gone on since: a coordinator may bring along its file from any other time or place.
+    pub fn is_behind(&self, remembered: Recollection) -> bool {
+        let teaches = || {
+            let lineage = self.whole_lineage();
+            lineage.was_restored(self.epoch, remembered)
+                || (lineage.lost.is_none() && remembered.edition.is_some_and(|(_, it)| lineage.lacks(it)))
+        };
+        [FleetId(0), remembered.fleet].contains(&self.generation().fleet)
+            && remembered.epoch >= self.epoch
+            && teaches()
+    }
+
+    /// Makes it what a claim of `term` is to store. True if that begins a generation.
+    pub fn prepare_claim(&mut self, term: Term, recall: &Recall) -> bool {
+        let mut lineage = Arc::unwrap_or_clone(self.whole_lineage());
+        let proofs =
+            Vec::from_iter(recall.recollections.iter().filter(|it| lineage.was_restored(self.epoch, **it)));
+        let known_ids = proofs.iter().map(|it| it.fleet).chain([lineage.generation.fleet]);
+        let known_id = known_ids.into_iter().find(|id| *id != FleetId(0) && !recall.is_fork);
+        let fleet = known_id.unwrap_or(recall.unused_id);
+        let (began, begins) = (Epoch::start_of(term), recall.is_fork || !proofs.is_empty());
+        lineage.generation.fleet = fleet;
+        if recall.is_fork {
+            lineage.begin(Generation { fleet, began, origin: Origin::Fork, review: Review::Done });
+            lineage.confirm(lineage.generation.start(), []);
+            self.marks = Arc::default();
+        } else if begins {
+            let review = Review::Pending([].into());
+            lineage.begin(Generation { fleet, began, origin: Origin::Restore, review });
+        }
+        for (site, edition) in recall.recollections.iter().filter_map(|it| it.edition) {
+            lineage.note_lost(site, edition);
+        }
+        self.lineage = Arc::new(lineage);
+        if begins {
+            self.forget_alerts(began);
+        }
+        begins
+    }
+
+    fn forget_alerts(&mut self, began: Epoch) {
+        // No change will end these groups' statuses. So the history gets a gap, and a client that resumes across it starts again.
+        if self.alerts.rows().any(|row| row.labels().next().is_some()) {
+            self.epoch = began;
+        }
+        (self.alerts, self.last_sums, self.inherited) = (Alerts::default(), Arc::default(), None);
+        // A site that was away at the backup may have been back until now.
+        for mark in Arc::make_mut(&mut self.marks).values_mut() {
+            (mark.is_silent, mark.away_since) = (false, None);
+        }
     }
 }

@@ -2,12 +2,15 @@
 
 use super::WireError;
 use super::field::{Reader, Writer};
+use crate::Witnessed;
 use crate::gaps::size_codes;
 use crate::message::{FromSite, PeerMessage, Report, ToSite};
 
 const LATER_STARTS: u8 = 2;
 const GAP_SIZES: u8 = 3;
 const SOURCES: u8 = 4;
+const FLEET_ID: u8 = 15;
+const RECOLLECTION: u8 = 16;
 
 /// The appended fields of a message.
 pub trait Appendix {
@@ -26,6 +29,7 @@ impl Appendix for Report {
         let gaps = self.gaps.iter().map(|(_, gaps)| gaps).chain(self.samples.iter().map(|it| &it.gaps));
         writer.append(GAP_SIZES, &size_codes(gaps.flat_map(|gaps| gaps.iter())));
         writer.append(SOURCES, &self.input.sources);
+        self.witnessed.put_appendix(writer);
     }
 
     fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
@@ -35,6 +39,20 @@ impl Appendix for Report {
             self.gaps.iter_mut().map(|(_, gaps)| gaps).chain(self.samples.iter_mut().map(|it| &mut it.gaps));
         gaps.flat_map(|gaps| &mut gaps.0).zip(sizes).for_each(|(gap, code)| gap.set_size_code(code));
         self.input.sources = reader.appended(SOURCES, Reader::section)?;
+        self.witnessed.get_appendix(reader)
+    }
+}
+
+/// The fleet's id is sent only when it differs from the link's last.
+impl Appendix for Witnessed {
+    fn put_appendix(&self, writer: &mut Writer<'_>) {
+        let is_new = std::mem::replace(&mut writer.memory.fleet, self.fleet) != self.fleet;
+        writer.append(FLEET_ID, &is_new.then_some(self.fleet));
+    }
+
+    fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
+        self.fleet = reader.appended::<Option<_>>(FLEET_ID, Reader::section)?.unwrap_or(reader.memory.fleet);
+        reader.memory.fleet = self.fleet;
         Ok(())
     }
 }
@@ -56,17 +74,40 @@ impl Appendix for FromSite {
 
 impl Appendix for PeerMessage {
     fn put_appendix(&self, writer: &mut Writer<'_>) {
-        if let Self::Up(_, report, _) = self {
-            report.put_appendix(writer);
+        match self {
+            Self::Up(_, report, _) => report.put_appendix(writer),
+            Self::Down(_, message) => message.put_appendix(writer),
+            Self::Ping(ping) => writer.append(RECOLLECTION, &ping.recollection),
+            _ => {}
         }
     }
 
     fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
         match self {
             Self::Up(_, report, _) => report.get_appendix(reader),
+            Self::Down(_, message) => message.get_appendix(reader),
+            Self::Ping(ping) => {
+                reader.appended(RECOLLECTION, Reader::section).map(|it| ping.recollection = it)
+            }
             _ => Ok(()),
         }
     }
 }
 
-impl Appendix for ToSite {}
+impl Appendix for ToSite {
+    fn put_appendix(&self, writer: &mut Writer<'_>) {
+        match self {
+            Self::Order(order) => order.stored.put_appendix(writer),
+            Self::Witness(stored) => stored.put_appendix(writer),
+            _ => {}
+        }
+    }
+
+    fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
+        match self {
+            Self::Order(order) => order.stored.get_appendix(reader),
+            Self::Witness(stored) => stored.get_appendix(reader),
+            _ => Ok(()),
+        }
+    }
+}

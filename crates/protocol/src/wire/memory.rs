@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::bits::{digits, zigzag};
 use super::trend::{Clues, Trend};
 use crate::message::Process;
-use crate::{Edition, InputHealth, KeySet, LogId, Term};
+use crate::{Edition, FleetId, InputHealth, KeySet, LogId, Term};
 
 /// The most numbers that one link remembers, which take 5 MiB. Any others are sent with no prediction.
 const MAX_REMEMBERED: usize = 1 << 16;
@@ -175,6 +175,8 @@ pub struct Memory {
     sums_sent: usize,
     clues: Clues,
     pub lasting: Option<Lasting>,
+    /// The id that went with the last [`crate::Witnessed`].
+    pub fleet: FleetId,
     /// By a rule's fingerprint.
     unwatched: BTreeMap<u64, KeySet>,
 }

@@ -341,7 +341,7 @@ fn a_forgotten_alert_is_not_safe_although_the_sites_that_remembered_it_have_rest
 #[test]
 fn a_forgotten_alert_is_not_safe_although_one_site_has_lost_its_epoch() {
     let mut stage = restored_after_firing(1, "recover_at = 0.99", [250_000, 50_000]);
-    stage.witnessed[1] = Epoch(0);
+    stage.witnessed[1] = Default::default();
     stage.restart(1);
     let transcript = stage.run(6_000);
     assert_unknown(&transcript);
@@ -377,7 +377,7 @@ fn one_site_that_makes_up_an_epoch_pages_nobody_and_leaves_no_doubt() {
         let mut stage = Stage::with_config(1, &crate::stage::config("10s", options));
         stage.keeps_marks = true;
         stage.run(5_000);
-        stage.forgery = Some(|report| report.witnessed = Epoch::start_of(Term(START_MS / 1_000 + 3)));
+        stage.forgery = Some(|report| report.witnessed.epoch = Epoch::start_of(Term(START_MS / 1_000 + 3)));
         stage.restore(stage.back_up());
         let transcript = stage.run(6_000);
         assert!(transcript.contains("SAFE") && !stage.has_paged(), "{transcript}");
@@ -411,7 +411,7 @@ fn a_forgotten_alert_is_not_safe_under_the_second_leader_either() {
     for (coordinators, unheard) in [(1, 0..3), (1, 0..2), (3, 0..3), (3, 0..2)] {
         let mut stage = restored_after_firing(coordinators, "recover_at = 0.99", [250_000, 50_000]);
         stage.cut_off.extend(unheard.flat_map(|site| (0..coordinators).map(move |id| (site, id))));
-        stage.witnessed[1] = Epoch(0);
+        stage.witnessed[1] = Default::default();
         stage.restart(1);
         let mut transcript = stage.run(8_000);
         assert!(transcript.contains("UNCERTAIN"), "{transcript}");
@@ -426,7 +426,7 @@ fn a_forgotten_alert_is_not_safe_under_the_second_leader_either() {
         assert_unknown(&transcript);
         stage.windows[0] = crate::stage::CALM;
         assert!(stage.run(4_000).contains("SAFE"));
-        assert!(!stage.back_up().lineage.has_unknown_past);
+        assert!(stage.back_up().may_end_all_older_pages());
     }
 }
 

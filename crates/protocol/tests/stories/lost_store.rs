@@ -233,7 +233,7 @@ fn a_leader_that_starts_just_after_the_store_was_mended_does_not_call_a_forgotte
     stage.restore(stage.back_up());
     let transcript = stage.run(60_000);
     assert!(transcript.contains("FIRING") && !transcript.contains("SAFE"), "{transcript}");
-    assert!(!stage.back_up().lineage.has_unknown_past);
+    assert!(stage.back_up().may_end_all_older_pages());
 }
 
 fn end_maintenance(stage: &mut Stage) {

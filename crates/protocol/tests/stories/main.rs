@@ -11,6 +11,7 @@ mod edits_in_a_row;
 mod estimates;
 mod floods;
 mod floors;
+mod generations;
 mod gone_fields;
 mod groups;
 mod hand_overs;

@@ -1,7 +1,7 @@
 //! A restored store calls nothing SAFE that it cannot know to be, and still pages for what it can.
 
-use safezone_protocol::store::Stored;
-use safezone_protocol::{Bounds, Edition, Epoch, Status, Tick};
+use safezone_protocol::store::{Member, Stored};
+use safezone_protocol::{Bounds, Edition, Status, Tick};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
 use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config};
@@ -22,11 +22,20 @@ fn dial_from_the_new_sites(stage: &mut Stage) {
     }
 }
 
-/// See journal/bugs/restore-is-safe-over-sites-that-were-replaced.md. They were down from before they were retired until the restore.
+/// They were down from before they were retired until the restore, so only the coordinator knows that they were.
 #[test]
-#[should_panic(expected = "it is SAFE over sites that were replaced")]
 fn a_store_is_not_safe_over_replaced_sites_that_were_never_turned_away() {
-    let mut stage = restored_over_replaced_sites();
+    let mut stage = Stage::settled(1);
+    let backup = stage.back_up();
+    stage.cut_off.extend((0..3).map(|site| (site, 0)));
+    stage.edit_fleet(|fleet| {
+        fleet.sites.iter_mut().for_each(|site| site.retired = true);
+        fleet.sites.push(Member::new("new-0".into()));
+    });
+    stage.run(3_000);
+    stage.cut_off.clear();
+    stage.remembering.push(0);
+    stage.restore(backup);
     (0..3).for_each(|site| stage.restart(site));
     for _ in 0..20 {
         stage.run(500);
@@ -111,7 +120,6 @@ fn a_key_whose_row_never_changed_pages_while_the_store_lacks_another_row() {
 }
 
 #[test]
-#[should_panic(expected = "left: Some(\"SAFE\")")]
 fn no_key_is_safe_after_a_restore_until_keep_firing_for_has_passed_although_no_site_remembers_it() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}keep_firing_for = '1m'"));
     stage.keeps_marks = true;
@@ -208,11 +216,10 @@ fn a_site_that_was_down_at_the_backup_and_is_late_after_the_restore_pages_nobody
     }
 }
 
-/// See journal/bugs/restore-revives-finished-alert.md. The first case is the control.
+/// Where the sites are too few, the coordinator's own file shows the restore.
 #[test]
-#[should_panic(expected = "the finished alert fires again with 1 witnesses")]
 fn a_backup_from_during_an_incident_does_not_make_it_fire_again_although_only_one_site_witnesses_that() {
-    for witnesses in [2, 1] {
+    for witnesses in [2, 1, 0] {
         let mut stage = Stage::with_config(1, &config("10s", "recover_at = 0.95"));
         (stage.keeps_marks, stage.windows[1]) = (true, SKEWED);
         assert!(stage.run(10_000).contains("FIRING"));
@@ -222,7 +229,8 @@ fn a_backup_from_during_an_incident_does_not_make_it_fire_again_although_only_on
         // An entropy of 0.88 is between the two limits.
         stage.windows = [[70_000, 30_000]; 3];
         stage.run(60_000);
-        stage.witnessed[witnesses..].fill(Epoch(0));
+        stage.remembering.extend((witnesses < 2).then_some(0));
+        stage.witnessed[witnesses..].fill(Default::default());
         (0..3).for_each(|site| stage.restart(site));
         stage.restore(backup);
         let transcript = stage.run(10_000);

@@ -12,8 +12,9 @@ use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
-    AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, Gap, GapKind, Gaps, Group, GroupSums,
-    KeySet, LogId, MachineTime, Now, SealedTick, SiteId, Status, Term, Tick, Uncounted, Work,
+    AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, FleetId, Gap, GapKind, Gaps, Group,
+    GroupSums, KeySet, LogId, MachineTime, Now, Recollection, SealedTick, SiteId, Status, Term, Tick,
+    Uncounted, Witnessed, Work,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
 use safezone_store::Leased;
@@ -181,8 +182,12 @@ pub struct Stage {
     /// How often a site has switched to other rules.
     pub installs: usize,
     /// The epoch and the edition on each site's disk.
-    pub witnessed: [Epoch; 3],
+    pub witnessed: [Witnessed; 3],
     editions: [Option<Edition>; 3],
+    /// The coordinators whose own files outlast a restore.
+    pub remembering: Vec<u8>,
+    /// What those hold.
+    served: Recollection,
     limits: [Arc<site::FollowedLimits>; 3],
     /// The name of each site's log.
     pub logs: [LogId; 3],
@@ -238,7 +243,7 @@ impl Stage {
             later_starts: Default::default(),
             last_heard: None,
             edition: None,
-            witnessed: Epoch(0),
+            witnessed: Witnessed::default(),
             term: Term(0),
             rules: set.clone(),
         };
@@ -291,6 +296,8 @@ impl Stage {
             installs: 0,
             witnessed: Default::default(),
             editions: Default::default(),
+            remembering: Vec::new(),
+            served: Recollection::default(),
             limits: Default::default(),
             logs: [LogId(7); 3],
             work_of_report: Work::default(),
@@ -468,6 +475,8 @@ impl Stage {
         let (now, count) = (self.now(), self.coordinators.len() as u8);
         let mut coordinator =
             Coordinator::new(now.on_a_right_clock(), CoordinatorId(id), count, self.store.clone());
+        let served = if self.remembering.contains(&id) { self.served } else { Recollection::default() };
+        coordinator.recall(now.on_a_right_clock(), served, FleetId(self.now_ms + u64::from(id)));
         for (site, _) in self.store.fleet.members() {
             let Some(process) = self.sites.get_mut(site.index()) else { continue };
             coordinator.handle_links(now.on_a_right_clock(), site, vec![Some(0)]);
@@ -764,6 +773,9 @@ impl Stage {
         }
         let reply = self.records.carry_out(id, request.clone())?;
         self.store = self.records.copy.stored.clone();
+        if !self.store.is_behind(self.served) {
+            self.served = self.store.recollection();
+        }
         match (request, &reply) {
             (_, Reply::Claimed(_)) => self.note(&format!("c{id} leads")),
             (Request::Commit(commit), Reply::Committed) => {

@@ -216,6 +216,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
     vec![
         PeerMessage::Ping(Ping::default()),
         PeerMessage::Ping(Ping {
+            recollection: None,
             term: TERM,
             leader,
             leader_silent_ms: Some(80),
@@ -295,19 +296,20 @@ pub fn flooded_view(hashes: std::ops::Range<u32>) -> PeerMessage {
     message
 }
 
+const WITNESSED: Witnessed = Witnessed { epoch: Epoch(TERM.0 * Epoch::PER_TERM), fleet: FleetId(0) };
 const EDITION: Edition =
     Edition { since: Tick(17_989_000_000), digest: !DIGEST, members: 0x1234_5678, labels: 0x9abc_def0 };
 
 /// From a site that has followed an edit.
 pub fn report_with_an_edition() -> Report {
-    Report { edition: Some(EDITION), witnessed: Epoch::start_of(TERM), ..pushed(0, Vec::new()) }
+    Report { edition: Some(EDITION), witnessed: WITNESSED, ..pushed(0, Vec::new()) }
 }
 
 pub fn order_with_an_edition() -> ToSite {
     ToSite::Order(Order {
         edition: EDITION,
         replaces_edition: true,
-        stored: Epoch::start_of(TERM),
+        stored: WITNESSED,
         ..ask(0, Distance::Local)
     })
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use maintenance::{Retention, STATE_FILE, own_rules};
-use safezone_protocol::{Epoch, Now, Tick};
+use safezone_protocol::{Now, Tick, Witnessed};
 use safezone_rules::RuleSet;
 
 use self::checkpoints::Checkpoints;
@@ -54,7 +54,7 @@ pub struct Writer {
     rules: Arc<RuleSet>,
     rules_are_saved: bool,
     /// The latest epoch that this process has been told to save. It is told only once, so a failed save is retried.
-    witnessed: Epoch,
+    witnessed: Witnessed,
 }
 
 /// Batches that share a stamp, a write and an fsync.

@@ -80,6 +80,7 @@ impl Writer {
                 term: state.term,
                 edition: state.edition,
                 witnessed: state.witnessed,
+                fleet: state.fleet,
                 removed: end,
                 lost: end,
                 ..State::default()

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use safezone_protocol::Epoch;
 
 /// Ranges that are apart, in order.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Epochs(Vec<RangeInclusive<u64>>);
 
 impl Epochs {

@@ -62,7 +62,6 @@ impl From<&Lineage> for schema::Lineage {
             known_before,
             lost,
             maintenance,
-            has_unknown_past,
             skipped,
             watermarks,
             waits_through,
@@ -81,7 +80,7 @@ impl From<&Lineage> for schema::Lineage {
             known_before_tick: known_before.0,
             lost: lost.map(|(_, lost)| edition(&lost)),
             lost_site: lost.map_or(0, |(site, _)| site.0),
-            has_unknown_past: *has_unknown_past,
+            has_unknown_past: false,
             maintenance_from_tick: maintenance.start.0,
             maintenance_until_tick: maintenance.end.0,
             skipped_epochs: epochs.collect(),
@@ -94,6 +93,8 @@ impl From<&Lineage> for schema::Lineage {
 
 impl From<schema::Lineage> for Lineage {
     fn from(stored: schema::Lineage) -> Self {
+        let is_under_review = stored.has_unknown_past || !stored.recalled.is_empty();
+        let review = if is_under_review { Review::Pending([].into()) } else { Review::Done };
         let edition = |it: schema::Edition| Edition {
             since: Tick(it.since_tick),
             digest: it.digest,
@@ -101,12 +102,11 @@ impl From<schema::Lineage> for Lineage {
             labels: it.labels,
         };
         Self {
-            generation: stored.generation.map(Into::into).unwrap_or_default(),
+            generation: stored.generation.map_or(Generation { review, ..Generation::default() }, Into::into),
             editions: stored.editions.into_iter().map(edition).collect(),
             known_before: Tick(stored.known_before_tick),
             lost: stored.lost.map(|lost| (SiteId(stored.lost_site), edition(lost))),
             maintenance: Tick(stored.maintenance_from_tick)..Tick(stored.maintenance_until_tick),
-            has_unknown_past: stored.has_unknown_past || !stored.recalled.is_empty(),
             watermarks: stored.watermarks.into_iter().map(|(scope, tick)| (scope, Tick(tick))).collect(),
             waits_through: stored
                 .waits_through

@@ -95,6 +95,7 @@ pub struct Lineage {
     pub lost: Option<Edition>,
     #[prost(uint32, tag = "4")]
     pub lost_site: u32,
+    /// Only read. A generation says this now.
     #[prost(bool, tag = "5")]
     pub has_unknown_past: bool,
     #[prost(uint64, tag = "6")]

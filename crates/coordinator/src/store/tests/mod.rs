@@ -143,7 +143,7 @@ impl Author {
     }
 
     async fn claims(&mut self, expected: u64, term: u64) -> bool {
-        let claim = Request::Claim { expected: Term(expected), term: Term(term) };
+        let claim = Request::Claim { expected: Term(expected), term: Term(term), recall: Default::default() };
         matches!(self.writer.carry_out(claim.into()).await, Some(Reply::Claimed(_)))
     }
 

@@ -22,7 +22,10 @@ async fn take_over(author: &mut Author) -> usize {
 }
 
 async fn claim_and_state_the_rule(author: &mut Author) -> usize {
-    let reply = author.writer.carry_out(Request::Claim { expected: Term(5), term: Term(6) }.into()).await;
+    let reply = author
+        .writer
+        .carry_out(Request::Claim { expected: Term(5), term: Term(6), recall: Default::default() }.into())
+        .await;
     let Some(Reply::Claimed(stored)) = reply else { panic!("{reply:?}") };
     assert!(author.commits(commit(6, &[("a", 1)])).await);
     (0..4).filter_map(|number| stored.inherited.as_ref()?.change_of(&customer(number))).count()

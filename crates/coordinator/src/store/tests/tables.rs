@@ -29,7 +29,8 @@ async fn write(author: &mut Author, term: u64, before: &Tables, tables: &Tables)
 }
 
 async fn claim(author: &mut Author, expected: u64) -> Stored {
-    let claim = Request::Claim { expected: Term(expected), term: Term(expected + 1) };
+    let claim =
+        Request::Claim { expected: Term(expected), term: Term(expected + 1), recall: Default::default() };
     let Some(Reply::Claimed(stored)) = author.writer.carry_out(claim.into()).await else {
         panic!("it is refused")
     };

@@ -315,7 +315,9 @@ impl World {
     /// The sites have shown that the store was restored.
     pub fn prove_restore(&mut self, is_judged: bool) {
         let lineage = Arc::make_mut(&mut self.stored.lineage);
-        (lineage.has_unknown_past, lineage.skipped) = (!is_judged, Vec::new());
+        let review =
+            if is_judged { Default::default() } else { safezone_protocol::Review::Pending([].into()) };
+        (lineage.generation.review, lineage.skipped) = (review, Vec::new());
     }
 
     pub fn takeovers(&self) -> u64 {

@@ -179,11 +179,4 @@ impl Alert {
             Paging::Follows => {}
         }
     }
-
-    /// Makes its page its incident again, as when nobody knows what has become of either.
-    pub(super) fn rejoin_page(&mut self) {
-        if let Some(state) = std::mem::take(&mut self.paging).add_to(&self.state) {
-            self.state = AlertState { page: Page::Follows, ..state };
-        }
-    }
 }

@@ -4,9 +4,9 @@ mod saved;
 
 use std::io::Write;
 
-use safezone_coordinator::CopyArgs;
 use safezone_coordinator::client::Client;
 use safezone_coordinator::json::Confirmed;
+use safezone_coordinator::{CopyArgs, ForkArgs};
 use safezone_net::ClientArgs;
 
 use crate::print;
@@ -35,6 +35,8 @@ enum Action {
     },
     /// Copy a stopped lone coordinator's store into an empty etcd, with its history and its pages
     Copy(CopyArgs),
+    /// Make a copy of a store into that of another fleet, which leaves this one's pages alone. Run it before any coordinator starts on the copy
+    Fork(ForkArgs),
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -42,6 +44,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Action::Save(args) => crate::runtime::block_on(args.save()),
         Action::Restore(args) => crate::runtime::block_on(args.restore()),
         Action::Confirm { json, client } => confirm(json, &client),
+        Action::Fork(args) => {
+            let id = crate::runtime::block_on(args.fork())?;
+            Ok(writeln!(
+                std::io::stdout(),
+                "the store is now that of the fleet {id}, with no alert open; start its coordinators"
+            )?)
+        }
         Action::Copy(args) => {
             let (records, notes) = crate::runtime::block_on(args.copy())?;
             Ok(writeln!(

@@ -33,7 +33,10 @@ fn old_segments_make_room_for_the_state_and_seals_go_on() {
 #[test]
 fn the_stores_last_epoch_outlasts_a_restart_although_the_disk_was_full() {
     let mut site = full_site();
-    site.writer.keep_state(&Requests { witnessed: Epoch(7), ..Requests::default() });
+    site.writer.keep_state(&Requests {
+        witnessed: safezone_protocol::Witnessed { epoch: Epoch(7), ..Default::default() },
+        ..Requests::default()
+    });
     site.pass(20_000);
     site.restart();
     assert_eq!(site.writer.state.get().witnessed, Epoch(7));
