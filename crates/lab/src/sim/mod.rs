@@ -10,6 +10,7 @@ mod draw;
 mod failovers;
 mod faults;
 mod flows;
+mod generations;
 mod input;
 mod invariants;
 mod lies;

@@ -66,6 +66,8 @@ pub struct Process {
     /// When it last swept the store, or would have done as the leader.
     swept_store_ms: u64,
     has_read_store: bool,
+    /// What its own file said as it started.
+    remembered: Recollection,
     has_heard_a_site: bool,
     /// The copy as the state machine last heard of it.
     told: Stamp,
@@ -145,6 +147,7 @@ impl Replica {
             checked_store_ms: now.steady_ms,
             swept_store_ms: now.steady_ms,
             has_read_store,
+            remembered: served,
             has_heard_a_site: false,
             told,
             request,
@@ -285,7 +288,10 @@ impl Replica {
         let work_ms = process.encoded_ms.saturating_sub(outside.agenda.now_ms);
         let (coordinator, expires_ms) = (self.index, outside.agenda.now_ms + work_ms + APPEND_PATIENCE_MS);
         let write_ms = outside.store_write_ms(work_ms);
-        outside.agenda.after(write_ms, Event::Append(Append { coordinator, serial, append, expires_ms }));
+        outside.agenda.after(
+            write_ms,
+            Event::Append(Append { coordinator, serial, append, remembered: process.remembered, expires_ms }),
+        );
     }
 }
 

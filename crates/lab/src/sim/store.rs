@@ -2,14 +2,15 @@
 
 use std::ops::RangeInclusive;
 
+use safezone_protocol::Recollection;
 use safezone_protocol::store::Stored;
 use safezone_simnet::Node;
 use safezone_store::{LocalCopy, MemoryLog, Retention};
 
 use super::agenda::Detail;
-use super::invariants;
 use super::replica::ReplicaTimer;
 use super::world::{Event, Input, Outside};
+use super::{generations, invariants};
 
 /// Each way between a coordinator and the store, an fsync included.
 pub const LATENCY_MS: RangeInclusive<u64> = 1..=15;
@@ -23,6 +24,8 @@ pub struct Append {
     /// Which of the coordinator's requests it serves.
     pub serial: u64,
     pub append: safezone_store::Append,
+    /// What the coordinator's own file said as it started.
+    pub remembered: Recollection,
     /// When the store drops it, if it has not been able to carry it out.
     pub expires_ms: u64,
 }
@@ -110,6 +113,7 @@ impl Outside<'_> {
             log.feed(&mut next);
             self.tell_of(node, &next);
             invariants::assert_transaction(self.store.head(), &next, &self.record);
+            generations::assert_transaction(self.store.head(), &next, append.remembered, &self.record);
             self.store.writers.push((self.agenda.now_ms, append.coordinator));
             self.store.chain.push((log, next));
             for coordinator in 0..self.plan.coordinators {

@@ -138,32 +138,6 @@ fn a_holder_that_starts_as_the_leader_is_lost_ends_no_incident_with_its_empty_wi
     }
 }
 
-#[test]
-fn confirming_a_store_resolves_no_page_of_a_missing_site() {
-    for config in configs("for = '5s'") {
-        let mut stage = calm(&config);
-        set_failing(&mut stage, 1, true);
-        stage.run_to(30.0);
-        let backup = stage.back_up();
-        stage.apply_rules(&format!("{config}\n# edited"));
-        stage.run_to(35.0);
-        stage.restore(stage.back_up());
-        stage.run_to(40.0);
-        stage.cut_off.insert((1, 0));
-        stage.restore(backup);
-        stage.run_to(55.0);
-        assert_eq!(last_of_incident(&stage).incident.unwrap().phase, Phase::Unknown, "{config}");
-        let (leader, now) = stage.first();
-        leader.confirm_store(now).unwrap();
-        stage.run_to(70.0);
-        assert_eq!(told(&stage), ["firing"], "{config}");
-        set_failing(&mut stage, 1, false);
-        bring_back(&mut stage, 1);
-        stage.run(5_000);
-        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
-    }
-}
-
 /// Site 1 fails throughout. A backup that has its incident is put back after `meanwhile`, and is confirmed.
 fn assert_confirming_ends_nothing(options: &str, meanwhile: impl Fn(&mut Stage, &str)) {
     for config in configs(options) {

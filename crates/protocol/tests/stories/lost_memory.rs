@@ -1,59 +1,9 @@
-//! Incidents beside a missing site, after a restore, a takeover or an edit has lost what was known of it.
+//! Incidents beside a missing site, after a takeover or an edit has lost what was known of it.
 
-use safezone_protocol::{LogId, Phase};
+use safezone_protocol::LogId;
 
-use crate::groups::{FAILING, HEALTHY};
 use crate::incidents::told;
-use crate::pages::configs;
-use crate::stage::{CALM, SKEWED, Stage};
-
-fn set_failing(stage: &mut Stage, is_failing: bool) {
-    stage.windows[1] = if is_failing { SKEWED } else { CALM };
-    stage.set(1, "acme", if is_failing { FAILING } else { HEALTHY });
-}
-
-/// Site 1 fails from 20 s to 40 s, and site 2 is cut off at some time. A backup from 40 s is restored after the incident.
-fn restored_after_an_incident(config: &str, site_leaves_s: u32) -> Stage {
-    let mut stage = Stage::with_config(1, config);
-    stage.keeps_marks = true;
-    for second in 1..=40 {
-        stage.run_to(second.into());
-        stage.cut_off.extend((second == site_leaves_s).then_some((2, 0)));
-        set_failing(&mut stage, (20..40).contains(&second));
-    }
-    let backup = stage.back_up();
-    stage.run_to(60.0);
-    assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
-    stage.changes.clear();
-    stage.restore(backup);
-    stage.run_to(80.0);
-    assert!(phases(&stage).contains(&Phase::Unknown), "{config}");
-    stage
-}
-
-fn phases(stage: &Stage) -> Vec<Phase> {
-    stage.changes.iter().filter_map(|change| Some(change.incident?.phase)).collect()
-}
-
-#[test]
-fn a_restored_incident_does_not_wait_for_a_site_that_had_left_before_it_opened() {
-    for (config, leaves_s) in configs("keep_firing_for = '5s'").iter().flat_map(|it| [(it, 5), (it, 19)]) {
-        let stage = restored_after_an_incident(config, leaves_s);
-        assert_eq!(phases(&stage).last(), Some(&Phase::Ended), "{config}");
-    }
-}
-
-#[test]
-fn a_restored_incident_waits_for_a_site_that_it_may_have_spread_to() {
-    for config in configs("keep_firing_for = '5s'") {
-        let mut stage = restored_after_an_incident(&config, 40);
-        assert_eq!(phases(&stage).last(), Some(&Phase::Unknown), "{config}");
-        stage.cut_off.clear();
-        stage.redial(2);
-        stage.run(15_000);
-        assert_eq!(phases(&stage).last(), Some(&Phase::Ended), "{config}");
-    }
-}
+use crate::stage::Stage;
 
 /// A total that needs all three sites. Site 0 is cut off at 20 s, and its sums are forgotten at 50 s in each way.
 fn totals_that_have_lost_a_stand_in() -> impl Iterator<Item = Stage> {

@@ -288,7 +288,7 @@ fn edits_are_refused_before_a_claim_outgrows_etcd() {
     );
     let claim =
         Base { head: Stamp::default(), stored, mended_in: Term(0), restated_in: Term(0), checkpoint: None }
-            .claim(Stamp::default(), Term(0))
+            .claim(Stamp::default(), Term(0), &Default::default())
             .unwrap();
     assert!((REQUEST_BYTES_MAX / 2..REQUEST_BYTES_MAX * 3 / 4).contains(&claim.0.len()));
 }
@@ -314,7 +314,7 @@ fn sites_are_refused_before_the_marks_of_retired_ones_outgrow_etcd() {
     assert!(check_room(&stored, &fewer, 520 << 10).is_ok(), "sites can always be retired");
     let claim =
         Base { head: Stamp::default(), stored, mended_in: Term(0), restated_in: Term(0), checkpoint: None }
-            .claim(Stamp::default(), Term(0))
+            .claim(Stamp::default(), Term(0), &Default::default())
             .unwrap();
     assert!(claim.0.len() < REQUEST_BYTES_MAX * 3 / 4, "a claim takes {} bytes", claim.0.len());
 }

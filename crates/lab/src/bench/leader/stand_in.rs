@@ -20,6 +20,7 @@ use crate::scenario::Traffic;
 
 const QUEUE_MESSAGES: usize = 64;
 
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 enum Event {
     Link(Option<mpsc::Sender<FromSite>>),
     Message(ToSite),

@@ -123,6 +123,9 @@ struct Generator {
     /// Have nodes start on wrong clocks in every seed, beside maintenance and edits
     #[arg(long, conflicts_with_all = ["never_whole", "rolling", "still", "gaps", "like"])]
     clocks: bool,
+    /// Have every coordinator stop in every seed, and start again on an earlier state of the store
+    #[arg(long, conflicts_with_all = ["never_whole", "rolling", "still", "gaps", "like"])]
+    restores: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
     // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
     // it.
@@ -162,6 +165,7 @@ impl Generator {
             is_still: self.still,
             has_gaps: self.gaps,
             has_wrong_clocks: self.clocks,
+            has_restores: self.restores,
             has_checkpoints: self.checkpoints,
             without: self.without.clone(),
         }

@@ -10,6 +10,7 @@ mod customers;
 mod dice;
 mod edits;
 mod options;
+mod restores;
 mod scout;
 mod still;
 mod stories;
@@ -78,6 +79,8 @@ pub struct Generator {
     pub has_gaps: bool,
     /// Whether nodes start on wrong clocks in every seed, beside maintenance and edits.
     pub has_wrong_clocks: bool,
+    /// Whether every seed restores the store from a backup.
+    pub has_restores: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
     /// What is never drawn.
@@ -104,6 +107,7 @@ impl Generator {
             ("gaps", self.has_gaps),
             ("clocks", self.has_wrong_clocks),
             ("successions", self.has_successions),
+            ("restores", self.has_restores),
             ("dense", self.is_dense),
             ("checkpoints", self.has_checkpoints),
         ];
@@ -135,6 +139,7 @@ impl Generator {
                 && [Feature::Crowds, Feature::Customers, Feature::Options].into_iter().all(allows);
         let may_churn = !self.has_tables
             && !self.has_successions
+            && !self.has_restores
             && !self.has_wrong_clocks
             && !is_crowded
             && !self.is_large
@@ -205,9 +210,12 @@ impl Generator {
             troubles.add_restarts();
         }
         let tabled = self.has_tables.then(|| tables::add(&mut dice, &plan, &mut next_configs, &mut troubles));
-        let episodes = troubles.into_episodes();
+        if self.has_restores {
+            restores::add(&mut dice.fork(), &plan, &mut troubles);
+        }
+        let (episodes, keeps_served) = (troubles.into_episodes(), self.has_restores && !dice.one_in(3));
         let plan = tabled.unwrap_or(plan);
-        Plan { episodes, next_configs, has_checkpoints: self.has_checkpoints, ..plan }
+        Plan { episodes, keeps_served, next_configs, has_checkpoints: self.has_checkpoints, ..plan }
     }
 
     /// The plan of a seed with [`Feature::Churn`]. Few have other faults, most of which would excuse a late page.

@@ -37,3 +37,8 @@ fn the_first_12_fleets_that_start_on_wrong_clocks_break_no_promise() {
 fn the_first_fleet_of_800_sites_breaks_no_promise() {
     assert_keep_the_promises(0..1, &Generator { is_large: true, ..Generator::default() });
 }
+
+#[test]
+fn the_first_24_fleets_whose_store_is_restored_break_no_promise() {
+    assert_keep_the_promises(0..24, &Generator { has_restores: true, ..Generator::default() });
+}
