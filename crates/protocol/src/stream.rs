@@ -36,7 +36,7 @@ pub struct Chunk {
 
 impl Chunk {
     /// It then only tells how many there were. They show as a gap, and are asked for again.
-    pub(crate) fn drop_bytes(&mut self) {
+    pub fn drop_bytes(&mut self) {
         self.offset = self.offset.saturating_add(std::mem::take(&mut self.bytes).len() as u64);
     }
 }

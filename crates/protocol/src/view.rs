@@ -13,7 +13,7 @@ pub struct View {
     /// In which term.
     pub term: Term,
     /// The last committed change. A replica whose copy of the store is older cannot serve statuses.
-    /// It is 0 if there is no rule, and the term has had no change.
+    /// It is of an earlier term while this one has had no change.
     pub epoch: Epoch,
     /// The read lease holds until this instant, which is never after a site's lease that it rests on.
     pub until_unix_ms: u64,
@@ -85,6 +85,23 @@ pub struct RuleView {
     pub estimate: Option<f64>,
     /// How it is being watched.
     pub mode: Mode,
+    /// Whether unseen sites alone have kept one of its alerts from paging for a lease.
+    pub unconfirmed: bool,
+    /// What lets the next leader go on serving a keyed rule's statuses while it takes its first round.
+    pub handover: Option<Handover>,
+}
+
+/// For how long a rule's stored statuses are right, whatever reports the leader has yet to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handover {
+    /// An instant of the fleet's time.
+    pub until_unix_ms: u64,
+    /// A digest of the rules, the fleet, the sites' processes and the doubts that the statuses rest on.
+    pub circumstances: u64,
+    /// The rule's changes up to this epoch are all that those circumstances call for.
+    pub epoch: Epoch,
+    /// Whether this leader has it from an earlier one. The rule's last change may then be of an earlier term.
+    pub is_inherited: bool,
 }
 
 /// The keys of a rule that a flood has left unwatched.
@@ -106,6 +123,11 @@ impl Unwatched {
 }
 
 impl RuleView {
+    /// Whether the statuses are those of an earlier leader.
+    pub fn is_inherited(&self) -> bool {
+        self.handover.is_some_and(|it| it.is_inherited)
+    }
+
     /// The keys that are not watched in the region that `site` names, if the view is of the rule with this fingerprint.
     pub fn unwatched_in(&self, rule: u64, site: SiteId) -> Option<&KeySet> {
         let own = self.unwatched_by_region.iter().find(|it| it.regions == [site]);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_protocol::store::{Alerts, GroupMap, Inheritance};
-use safezone_protocol::{AlertId, Change, Group, Incident, Status, Term};
+use safezone_protocol::{AlertId, Change, Epoch, Group, Incident, Status, Term};
 
 use crate::Published;
 use crate::json::GroupCounts;
@@ -29,6 +29,8 @@ struct OfRule {
     has_calm_keys: bool,
     /// The groups' changes in the records that are being taken in together.
     unsettled: Vec<Published>,
+    /// See [`Inheritance::last_certain`].
+    last_certain: Epoch,
 }
 
 /// The changes of the keys that are not calm, from a term on.
@@ -53,6 +55,10 @@ impl Inheritance for Lasting {
                 .change()
                 .into_owned(),
         )
+    }
+
+    fn last_certain(&self, rule: &str) -> Epoch {
+        self.statuses.rules.get(rule).map(|it| it.last_certain).unwrap_or_default()
     }
 }
 
@@ -85,6 +91,11 @@ impl Statuses {
     /// The same without those of calm keys, which a client need not be told.
     pub(crate) fn notable(&self) -> impl Iterator<Item = &Published> {
         self.all().filter(|last| !is_of_calm_key(last))
+    }
+
+    /// The same for one rule.
+    pub(crate) fn notable_of(&self, rule: &str) -> impl Iterator<Item = &Published> + use<'_> {
+        self.of_rule(rule).into_iter().chain(self.of_groups(rule)).filter(|last| !is_of_calm_key(last))
     }
 
     /// How many groups have one.
@@ -121,6 +132,10 @@ impl Statuses {
             Some(statuses) => statuses,
             None => self.rules.entry(change.rule.clone()).or_default(),
         };
+        let mut all = change.scopes.iter().map(|scope| &scope.status).chain([&change.status]);
+        if all.any(|status| !matches!(status, Status::Uncertain { .. })) {
+            statuses.last_certain = statuses.last_certain.max(published.epoch());
+        }
         if change.group.is_empty() {
             statuses.set_own(published, restated_in);
         } else {

@@ -27,8 +27,8 @@ impl Leader {
             } else if let Some(tick) = known.or(written) {
                 let cadence = monitor.cadence();
                 let was_current = Some(tick + cadence.deadline_ms / TICK_MS + cadence.interval) >= written;
-                let serves =
-                    |view: &&View| was_current && view.rules.iter().any(|it| it.name == monitor.rule().name);
+                let is_judged = |it: &crate::RuleView| it.name == monitor.rule().name && !it.is_inherited();
+                let serves = |view: &&View| was_current && view.rules.iter().any(is_judged);
                 let served = last_view
                     .filter(serves)
                     .map(|view| Tick::at(view.until_unix_ms.saturating_sub(READ_LEASE_MS)));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 
 use super::grouped::{GroupedRule, Part};
+use super::handover::Handovers;
 use super::stopwatch::Stopwatch;
 use crate::message::{Aim, RuleIndex};
 use crate::monitor::ledger::{LedgerMonitor, Lister};
@@ -95,6 +96,8 @@ pub(super) struct RunningRule {
     pub blindness: Blindness,
     /// It has one if it lists limits.
     pub lister: Option<Lister>,
+    /// Any edit ends them.
+    pub handovers: Handovers,
 }
 
 impl RunningRule {
@@ -103,7 +106,8 @@ impl RunningRule {
         let places =
             regions.flat_map(|(place, it)| scopes[it.scope].members.iter().map(move |site| (*site, place)));
         let own = rule.is_grouped().then(GroupedRule::default);
-        Self { rule, places: places.collect(), monitored, own, blindness: Blindness::default(), lister: None }
+        let (blindness, lister, handovers) = Default::default();
+        Self { rule, places: places.collect(), monitored, own, blindness, lister, handovers }
     }
 
     /// The place of the monitor that a site counts for, if any.

@@ -2,9 +2,12 @@
 
 use std::ops::RangeInclusive;
 
+use serde::Serialize;
+
+use super::ledger::LedgerMonitor;
 use super::watches::Mark;
-use super::{Cover, Monitor, Prover, Validity};
-use crate::{Now, TICK_MS, Tick};
+use super::{Cover, Monitor, Prover, Scope, Validity};
+use crate::{Now, SiteId, TICK_MS, Tick};
 
 /// Judged ticks that a late leader has passed and that sites no longer have, with the first that they still do. A wait that
 /// begins at the last of these may truly have begun at the first.
@@ -57,5 +60,35 @@ impl<P: Prover + ?Sized> Monitor<P> {
             lost.contains(&since).then(|| end - length(&(*lost.start()..=since)))
         };
         self.keys.wait_ends(soon).filter_map(if_late).min()
+    }
+}
+
+/// What a takeover needs. See [`Handover`](crate::Handover).
+impl LedgerMonitor {
+    /// Its validity, if no report that is on its way can shorten that. A round may close on the silence of sites, so it is
+    /// final only once each has spoken of its tick, or has been `heard_through` it with nothing left unread.
+    pub fn final_validity(&self, heard_through: impl Fn(SiteId) -> Option<Tick>) -> Option<Validity> {
+        let cover = self.cover.as_ref().filter(|cover| cover.first.is_none() && !self.is_interrupted())?;
+        let is_final = || cover.cut.is_some() || self.prover.has_read_all(cover.tick, heard_through);
+        self.validity.filter(|it| it.checked_through == cover.tick && is_final())
+    }
+
+    /// All that its statuses rest on, beside the sums and the sites' processes. There is none while it cannot tell which
+    /// keys are watched, or what became of them.
+    pub fn circumstances(&self, now: Now, scope: &Scope) -> Option<impl Serialize + use<>> {
+        let is_blind = self.crowded_site(scope).is_some() || self.may_have_unwatched_keys();
+        let reasons = Vec::from_iter(scope.reasons(self.index(), self.rule()));
+        (!is_blind && self.past.cause().is_none() && !scope.is_time_presumed)
+            .then(|| (self.doubts_in(now.tick() - 1, scope), reasons, scope.excluded.clone()))
+    }
+
+    /// Whether every one of its sites counts, and nothing keeps a key from being SAFE.
+    pub fn is_free_of_doubt(&self, now: Now, scope: &Scope) -> bool {
+        self.doubts_in(now.tick() - 1, scope) == (None, None) && scope.excluded.is_empty()
+    }
+
+    /// Whether it has had a round since it last started.
+    pub fn has_begun(&self) -> bool {
+        self.cover.is_some()
     }
 }

@@ -34,7 +34,11 @@ impl HeldLease {
     /// Heartbeats that queued up during a pause have only just come, so the wall clock must agree.
     /// See `a_standby_that_wakes_and_takes_over_trusts_no_old_list_of_missing_sites`.
     pub fn recent(&self, now: Now) -> Option<&View> {
-        let age_ms = (now.steady_ms - self.received_ms).max(now.unix_ms.saturating_sub(self.sent_unix_ms));
-        (age_ms < PROMISE_MS / 2).then_some(&self.view)
+        (self.leaders_unix_ms(now) < self.sent_unix_ms + PROMISE_MS / 2).then_some(&self.view)
+    }
+
+    /// The fleet's time by its leader's clock, or by this coordinator's if that is later.
+    pub fn leaders_unix_ms(&self, now: Now) -> u64 {
+        now.unix_ms.max(self.sent_unix_ms + (now.steady_ms - self.received_ms))
     }
 }

@@ -38,6 +38,7 @@ pub struct Client {
     pub saw_epoch_fall: bool,
     /// Whether the key that crosses has been unwatched when it could no longer be SAFE.
     pub saw_unwatched_key: bool,
+    pub saw_inherited_status: bool,
 }
 
 impl Client {
@@ -59,6 +60,7 @@ impl Client {
             saw_needless_doubt: false,
             saw_epoch_fall: false,
             saw_unwatched_key: false,
+            saw_inherited_status: false,
         }
     }
 
@@ -107,11 +109,12 @@ impl Client {
 
     /// Judges what a replica serves under a read lease, given each alert's last change. True if the crossing is FIRING.
     pub fn note_answer(&mut self, now_ms: u64, view: &View, copy: &Content) -> bool {
-        let changes = &copy.changes;
+        let (changes, is_inherited) = (&copy.changes, view.rules.iter().any(RuleView::is_inherited));
         let change_of = |group: &Group| {
             let last = changes.get(group)?;
             let inherited = || Some(copy.statuses.of_group(&last.rule, group)?.change());
-            Some(Cow::Borrowed(last)).filter(|last| last.epoch.term() == view.term).or_else(inherited)
+            let is_covered = last.epoch.term() == view.term || (is_inherited && group.is_empty());
+            is_covered.then_some(Cow::Borrowed(last)).or_else(inherited)
         };
         // An edit's record ends the statuses of the rule and of its groups together.
         let own = change_of(&Group::default()).filter(|own| copy.statuses.of_rule(&own.rule).is_some());
@@ -138,6 +141,11 @@ impl Client {
             }
             _ => !is_uncertain(&own.status),
         };
+        // A site's silence excuses the leader that took it for good news, and not one that inherits from that.
+        let is_overdue = now_ms > self.crossing.end_ms() + self.rule.for_ms() + self.rule.deadline_ms();
+        let is_safe = !status.is_some_and(is_across) && !is_uncertain(status.unwrap_or(&own.status));
+        self.saw_wrong_status |= is_inherited && is_safe && is_overdue && self.wait_lost_ms.is_none();
+        self.saw_inherited_status |= is_inherited;
         self.was_paged |= status.is_some_and(is_across);
         self.was_back |= matches!(status, Some(Status::Uncertain { partial: Some(it), .. }) if !it.across);
         let fires = status.is_some_and(is_firing);

@@ -34,6 +34,8 @@ pub enum Fault {
     Junk,
     /// The site that sees the crossing has no room for its key, and says only that it has too many.
     KeyTurnedAway,
+    /// Sites speak to the standbys, but only announce their keys. So a new leader hears them all, and has no round.
+    KeysHeldUp,
     /// An operator gives the rule a `recover_at`, which must neither end its wait nor resolve it.
     Edit,
 }

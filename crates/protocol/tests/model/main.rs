@@ -235,6 +235,28 @@ fn a_key_that_waits_survives_any_two_faults() {
 }
 
 #[test]
+fn an_inherited_status_is_right_however_long_the_first_round_takes() {
+    let lost = [Fault::Pause(Node::Site(0)), Fault::DuplicateSite, Fault::StoreRollback, Fault::Edit];
+    let faults = Vec::from_iter([Fault::KeysHeldUp, Fault::Crash(0)].into_iter().chain(lost));
+    check(Scope { rule: Rule::KeyedWaiting(LEASE_MS), coordinators: 3, faults, most_faults: 3, slots: 4 });
+}
+
+#[test]
+fn a_silence_that_the_last_leader_took_for_good_news_is_not_inherited() {
+    let faults = vec![Fault::KeysHeldUp, Fault::Crash(0), Fault::Pause(Node::Site(0))];
+    check(Scope { rule: Rule::Keyed, coordinators: 3, faults, most_faults: 3, slots: 8 });
+}
+
+/// Without this, those checks could pass because nothing was ever inherited.
+#[test]
+fn a_new_leader_whose_first_round_is_held_up_does_serve_an_inherited_status() {
+    let mut world = World::settled(3, Rule::KeyedWaiting(LEASE_MS), SLOT_MS);
+    [Fault::KeysHeldUp, Fault::Crash(0)].into_iter().for_each(|fault| world.begin(fault));
+    world.run(2 * SLOT_MS);
+    assert!(world.client.saw_inherited_status);
+}
+
+#[test]
 fn a_flood_of_keys_that_fire_hides_no_crossing() {
     let faults = vec![Fault::Flood, Fault::KeyTurnedAway, Fault::Crash(0), Fault::Pause(Node::Site(1))];
     check(Scope { rule: Rule::Cramped, coordinators: 3, faults, most_faults: 2, slots: 4 });

@@ -249,7 +249,9 @@ impl World {
         }
         site.machine.handle_timeout(now);
         while let Some(output) = site.machine.poll_output() {
-            if let site::Output::Send(to, report) = output {
+            if let site::Output::Send(to, mut report) = output {
+                let is_held_up = to.0 != 0 && self.faults.contains(&Fault::KeysHeldUp);
+                report.ledgers.iter_mut().filter(|_| is_held_up).for_each(|(_, it)| it.chunk.drop_bytes());
                 outgoing.push((to.0, site.clock.wrap(machine, to, report)));
             }
         }

@@ -46,6 +46,7 @@ mod slices;
 mod stage;
 mod storms;
 mod switches;
+mod takeovers;
 mod tap;
 mod tell;
 mod uncounted;

@@ -24,6 +24,10 @@ impl Records {
         self.writers[usize::from(id)].continuity.lease = Some(lease);
     }
 
+    pub fn note_election(&mut self, unix_ms: u64) {
+        self.writers.iter_mut().for_each(|writer| writer.continuity.stable_since_unix_ms = unix_ms);
+    }
+
     pub fn carry_out(&mut self, id: u8, request: Request) -> Option<Reply> {
         self.log.carry_out(&mut self.writers[usize::from(id)], &mut self.copy, request.into())
     }

@@ -126,6 +126,8 @@ pub struct Stage {
     pub are_busy: bool,
     /// Whether all messages about the mirrors are lost.
     pub loses_mirroring: bool,
+    /// Whether the leader's heartbeats arrive without their views.
+    pub loses_views: bool,
     /// Whether the store keeps the sites' high-water marks.
     pub keeps_marks: bool,
     /// Whether the sites are still filling the rule's window from their logs.
@@ -266,6 +268,7 @@ impl Stage {
             dead: None,
             are_busy: false,
             loses_mirroring: false,
+            loses_views: false,
             keeps_marks: false,
             filling: false,
             caveat: None,
@@ -396,8 +399,17 @@ impl Stage {
 
     /// An operator applies other rules.
     pub fn apply_rules(&mut self, config: &str) {
-        let (leader, now) = self.first();
-        leader.apply_rules(now, Arc::new(RuleSet::parse(config).unwrap())).unwrap();
+        self.apply_rules_at(0, config);
+    }
+
+    pub fn apply_rules_at(&mut self, id: usize, config: &str) {
+        let now = self.now().on_a_right_clock();
+        self.coordinators[id].apply_rules(now, Arc::new(RuleSet::parse(config).unwrap())).unwrap();
+    }
+
+    /// The store has an election, in which it could have lost records.
+    pub fn let_the_store_elect(&mut self) {
+        self.records.note_election(self.now_ms);
     }
 
     /// A site's link to the first coordinator breaks, and is dialed again at once.
@@ -517,6 +529,13 @@ impl Stage {
         );
         let group = rule.by_names.iter().cloned().zip(values.iter().map(|value| value.to_string()));
         Leased::new(&view, &self.records.copy, self.now_ms)?.rule(rule)?.look_up(&Group(group.collect()))
+    }
+
+    /// Reads what a coordinator that is not dead may serve now.
+    pub fn read<T>(&self, read: impl Fn(&Leased) -> Option<T>) -> Option<T> {
+        let live = (0..).zip(&self.coordinators).filter(|(id, _)| Some(*id) != self.dead);
+        let mut views = live.filter_map(|(_, it)| it.view(self.now().on_a_right_clock()));
+        views.find_map(|view| read(&Leased::new(&view, &self.records.copy, self.now_ms)?))
     }
 
     /// The sites in the cut that it would give for an epoch.
@@ -668,7 +687,10 @@ impl Stage {
                 self.sites[site].handle_message(now, CoordinatorId(from), over_the_wire(&message));
             }
             Packet::Peer(_, _, PeerMessage::Mirror(_)) if self.loses_mirroring => {}
-            Packet::Peer(from, to, message) => {
+            Packet::Peer(from, to, mut message) => {
+                if let PeerMessage::LeaderHeartbeat { view, .. } = &mut message {
+                    view.take_if(|_| self.loses_views);
+                }
                 if let PeerMessage::Down(_, relayed) = &message {
                     self.longest_relayed = self.longest_relayed.max(encode(relayed).len());
                 }

@@ -193,6 +193,8 @@ pub fn between_peers() -> Vec<PeerMessage> {
         exact: Some(Point { tick: START - 15, value: 0.125, is_partial: false }),
         estimate: Some(-2.5),
         mode: Mode::Zone,
+        unconfirmed: false,
+        handover: None,
     };
     let uncertain = |reason| RuleView {
         reasons: vec![Reason::MissingSites],

@@ -64,11 +64,16 @@ impl<'a> Leased<'a> {
     /// leader [awaits its first cuts](Self::awaits_first_cuts).
     pub fn in_force(&self) -> Option<InForce> {
         let names = self.copy.stored.rules.set.rules().iter().map(|rule| &rule.name);
-        let unjudged = BTreeSet::from_iter(names.filter(|name| !self.is_judged(name)));
+        let inherited = self.view.rules.iter().filter(|live| live.is_inherited());
+        let inherited = BTreeSet::from_iter(inherited.map(|live| live.name.as_str()));
+        let unjudged = names.filter(|name| !self.is_judged(name) && !inherited.contains(name.as_str()));
+        let unjudged = BTreeSet::from_iter(unjudged);
         if self.is_storing_groups() || (!unjudged.is_empty() && self.awaits_first_cuts()) {
             return None;
         }
-        let changes = self.copy.in_force().cloned().collect();
+        let of_others = self.copy.in_force().filter(|last| !inherited.contains(last.rule()));
+        let of_inherited = inherited.iter().flat_map(|rule| self.copy.statuses.notable_of(rule));
+        let changes = of_others.chain(of_inherited).cloned().collect();
         Some(InForce { changes, unjudged: unjudged.into_iter().cloned().collect() })
     }
 

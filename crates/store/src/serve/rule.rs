@@ -13,7 +13,7 @@ use crate::json::{GroupCounts, RuleStatus, State};
 use crate::statuses::{is_across, is_unresolved};
 use crate::{LocalCopy, Statuses, render};
 
-/// A rule that has a status in the leader's term.
+/// A rule that has a status under the leader's lease.
 pub struct ServedRule<'a> {
     /// Its definition.
     pub rule: &'a Rule,
@@ -47,7 +47,7 @@ impl DetachedRule {
 }
 
 impl<'a> ServedRule<'a> {
-    /// The lease does not cover a rule whose last change is of an earlier term: the store may have gone backward since.
+    /// The store may have gone backward since a change of an earlier term, unless the lease says that it is inherited.
     pub(super) fn new(
         rule: &'a Rule,
         live: &'a RuleView,
@@ -55,7 +55,8 @@ impl<'a> ServedRule<'a> {
         copy: &'a LocalCopy,
     ) -> Option<Self> {
         let LocalCopy { stored, statuses, .. } = copy;
-        let own = statuses.of_rule(&rule.name).filter(|own| own.stamp().term == view.term)?.change();
+        let own = statuses.of_rule(&rule.name);
+        let own = own.filter(|own| own.stamp().term == view.term || live.is_inherited())?.change();
         Some(Self { rule, live, own, view, stored, statuses, limits: OnceLock::new() })
     }
 

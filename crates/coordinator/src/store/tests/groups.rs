@@ -75,6 +75,8 @@ pub fn view_of(stored: &Stored, rules: &[&str]) -> View {
         exact: None,
         estimate: None,
         mode: Mode::Zone,
+        unconfirmed: false,
+        handover: None,
     };
     View {
         leader: CoordinatorId(0),

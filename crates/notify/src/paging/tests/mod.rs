@@ -193,6 +193,8 @@ impl Story {
             exact: None,
             estimate: None,
             mode: Mode::Zone,
+            unconfirmed: false,
+            handover: None,
         };
         let view = View {
             lately_excluded: Vec::new(),

@@ -282,6 +282,13 @@ impl Feed {
         terms.from <= tick && heard.is_none_or(|(last, again)| last < tick && (again || self.has_more()))
     }
 
+    /// Whether the book has all that the site says of a tick. It has reported on every tick up to `heard_through`.
+    pub(super) fn is_read_through(&self, tick: Tick, heard_through: Option<Tick>) -> bool {
+        let has_had_no_news = || heard_through >= Some(tick) && !self.has_more();
+        self.next_step(tick).is_none()
+            && self.stated_at(tick).is_some_and(|stated| stated.tick == tick || has_had_no_news())
+    }
+
     /// Whether the site has written frames that have yet to be read.
     fn has_more(&self) -> bool {
         self.is_in_inbox || self.line.stream.lacks_bytes() || !self.line.unread.is_empty()

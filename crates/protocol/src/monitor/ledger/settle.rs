@@ -17,7 +17,7 @@ use crate::message::ledger::{Bucket, KeyId};
 use crate::monitor::prover::Round;
 use crate::monitor::{Keys, Scope};
 use crate::timing::PATIENCE_MS;
-use crate::{Now, SiteId};
+use crate::{Now, SiteId, Tick};
 
 /// However little else a step of the leader may do, it judges this many buckets.
 const LEAST_JUDGED: usize = 4_096;
@@ -161,6 +161,17 @@ impl LedgerProver {
     pub(super) fn silent_sites(&self) -> impl Iterator<Item = SiteId> {
         let is_silent = |feed: &super::Feed| feed.stated_at(self.tick).is_some_and(|it| it.tick < self.tick);
         self.feeds.iter().filter(move |(_, feed)| is_silent(feed)).map(|(site, _)| *site)
+    }
+
+    /// Whether the round at `tick` has closed with all that its sites will ever say of that tick.
+    pub(in crate::monitor) fn has_read_all(
+        &self,
+        tick: Tick,
+        heard_through: impl Fn(SiteId) -> Option<Tick>,
+    ) -> bool {
+        let mut present = self.feeds.iter().filter(|(_, feed)| feed.is_present);
+        (self.tick == tick && matches!(self.phase, Phase::Closed) && !self.news.has_updates)
+            && present.all(|(site, feed)| feed.is_read_through(tick, heard_through(*site)))
     }
 
     /// False if some are left for the next step.

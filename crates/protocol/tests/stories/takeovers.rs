@@ -1,0 +1,226 @@
+//! A keyed rule's statuses outlast a takeover. No standby has a mirror here, and large reports take seconds, so a new
+//! leader hears every site long before it has a round.
+
+use safezone_protocol::{Caveat, Group, LogId};
+use safezone_store::json::State;
+
+use crate::floods::{ERRORS, junk};
+use crate::stage::{KEYED_CONFIG, Stage};
+
+const SLOW: &str = "for = '10s'\n";
+
+/// Slow rules are judged at the ticks that end 3.1 s after the start, and every 9 s from then on.
+const ROUND: f64 = 21.1;
+
+fn slow_to_take_over(options: &str) -> Stage {
+    let mut stage = Stage::keyed(3, &format!("{ERRORS}{options}"));
+    (stage.loses_mirroring, stage.keeps_marks) = (true, true);
+    (0..3_000).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [1, 1]));
+    stage.run_to(ROUND - 1.0);
+    stage
+}
+
+fn kill_the_leader(stage: &mut Stage) {
+    stage.copy_store();
+    (stage.dead, stage.bulk_delay_ms) = (stage.back_up().leader.map(|it| it.0), 1_000);
+}
+
+/// A customer's status, and whether it is inherited.
+fn answer(stage: &Stage, customer: &str) -> Option<(State, bool)> {
+    let group = Group([("customer".into(), customer.into())].into());
+    stage.read(|leased| {
+        let served = leased.rules().next()?;
+        Some((served.look_up(&group)?.status, served.live.is_inherited()))
+    })
+}
+
+/// What acme is served as in each step of so long.
+fn answers(stage: &mut Stage, ms: u64) -> Vec<Option<(State, bool)>> {
+    (0..ms / 10).map(|_| (stage.run(10), answer(stage, "acme")).1).collect()
+}
+
+fn inherited_ms(answers: &[Option<(State, bool)>]) -> usize {
+    10 * answers.iter().flatten().filter(|(_, is_inherited)| *is_inherited).count()
+}
+
+fn longest_silence_ms(answers: &[Option<(State, bool)>]) -> usize {
+    10 * answers.split(Option::is_some).map(<[_]>::len).max().unwrap()
+}
+
+#[test]
+fn a_slow_rule_is_served_through_a_takeover_at_any_phase_of_its_rounds() {
+    for phase in [0.0, 0.1, 0.3, 1.0, 5.0, 8.5] {
+        let mut stage = slow_to_take_over(SLOW);
+        stage.run_to(ROUND + phase);
+        kill_the_leader(&mut stage);
+        let answers = answers(&mut stage, 8_000);
+        assert!(longest_silence_ms(&answers) <= 200, "no answer for {} ms", longest_silence_ms(&answers));
+        assert!(inherited_ms(&answers) >= 900 && answers.last() == Some(&Some((State::Safe, false))));
+    }
+}
+
+#[test]
+fn a_new_stream_of_events_begins_with_the_inherited_statuses() {
+    let mut stage = slow_to_take_over(SLOW);
+    kill_the_leader(&mut stage);
+    stage.run(800);
+    let in_force = stage.read(|leased| leased.in_force()).unwrap();
+    assert_eq!(answer(&stage, "acme"), Some((State::Safe, true)));
+    assert_eq!((in_force.changes.len(), in_force.unjudged.len()), (1, 0));
+}
+
+#[test]
+fn a_crossing_that_begins_during_a_takeover_fires_by_its_deadline() {
+    for (options, deadline_ms) in [("", 3_000), (SLOW, 30_000)] {
+        let mut stage = slow_to_take_over(options);
+        kill_the_leader(&mut stage);
+        stage.bulk_delay_ms = 200;
+        stage.run(300);
+        stage.set(1, "acme", [2_000, 1_000]);
+        stage.run(deadline_ms);
+        assert_eq!(answer(&stage, "acme"), Some((State::Firing, false)));
+    }
+}
+
+/// The sites come to the end of their patience only after 10 s, so the new leader has that long without a round.
+fn stall_the_first_round(stage: &mut Stage) {
+    stage.forgery = Some(|report| {
+        for (_, section) in &mut report.ledgers {
+            section.chunk.drop_bytes();
+            section.chunk.backlog += 1 << 20;
+        }
+    });
+}
+
+#[test]
+fn an_inherited_status_ends_at_its_deadline_however_many_leaders_pass_it_on() {
+    let mut stage = slow_to_take_over(SLOW);
+    stage.set(1, "acme", [2_000, 1_000]);
+    stage.run_to(ROUND + 27.0 + 0.5);
+    assert_eq!(answer(&stage, "acme"), Some((State::Firing, false)));
+    stage.set(1, "acme", [2_000, 0]);
+    stall_the_first_round(&mut stage);
+    for _ in 0..4 {
+        kill_the_leader(&mut stage);
+        stage.bulk_delay_ms = 0;
+        stage.run(4_000);
+        assert_eq!(answer(&stage, "acme"), Some((State::Firing, true)));
+    }
+    kill_the_leader(&mut stage);
+    stage.bulk_delay_ms = 0;
+    stage.run(4_000);
+    assert_eq!(answer(&stage, "acme"), None, "FIRING is served two leases after the recovery");
+}
+
+#[test]
+fn a_round_that_closed_on_silence_is_not_handed_over_while_a_report_may_be_unread() {
+    let mut stage = slow_to_take_over("");
+    // The beat before this one ended 1.5 s earlier.
+    stage.run_to(ROUND - 0.9);
+    stage.set(1, "acme", [2_000, 1_000]);
+    stage.lost_reports[1] = 1;
+    stage.run_to(ROUND + 0.32);
+    assert_eq!(answer(&stage, "acme"), Some((State::Safe, false)));
+    kill_the_leader(&mut stage);
+    stall_the_first_round(&mut stage);
+    stage.run_to(ROUND + 2.2);
+    assert_eq!(answer(&stage, "acme"), None, "SAFE is served 3 s after the crossing");
+}
+
+#[test]
+fn no_status_is_inherited_in_other_circumstances() {
+    type Mishap = fn(&mut Stage);
+    let doubts: [(&str, Mishap); 5] = [
+        ("a site is not heard", |stage| stage.cut_off.extend([(2, 1), (2, 2)])),
+        ("a site has restarted", |stage| stage.restart_with(2, true)),
+        ("a site has another log", |stage| stage.logs[2] = LogId(8)),
+        ("sites have lost input", |stage| stage.caveat = Some(Caveat::LostInput)),
+        ("a site has no room for keys", |stage| stage.crowded = Some(2)),
+    ];
+    for (doubt, begin) in doubts {
+        let mut stage = slow_to_take_over(SLOW);
+        kill_the_leader(&mut stage);
+        begin(&mut stage);
+        assert_eq!(inherited_ms(&answers(&mut stage, 4_000)), 0, "a status is inherited although {doubt}");
+    }
+}
+
+#[test]
+fn an_inherited_status_ends_with_a_sites_lease() {
+    let mut stage = slow_to_take_over(SLOW);
+    kill_the_leader(&mut stage);
+    stall_the_first_round(&mut stage);
+    stage.run(1_000);
+    assert_eq!(answer(&stage, "acme"), Some((State::Safe, true)));
+    stage.cut_off.extend([(1, 1), (1, 2)]);
+    stage.run(10_000);
+    let is_safe = |it: &Option<(State, bool)>| matches!(it, Some((State::Safe, _)));
+    assert!(!answers(&mut stage, 5_000).iter().any(is_safe), "SAFE is served past a lease");
+}
+
+/// Runs until the store has taken a commit of which no read lease knows.
+fn until_the_store_is_ahead(stage: &mut Stage, has_changed: impl Fn(&Stage) -> bool) {
+    assert!((0..3_000).any(|_| (stage.run(10), has_changed(stage)).1));
+    kill_the_leader(stage);
+}
+
+#[test]
+fn no_status_is_inherited_after_an_edit_that_the_last_view_did_not_know() {
+    let mut stage = slow_to_take_over(SLOW);
+    stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("region".into(), "eu".into()));
+    let version = stage.back_up().fleet.version;
+    until_the_store_is_ahead(&mut stage, |stage| stage.back_up().fleet.version > version);
+    assert_eq!(
+        inherited_ms(&answers(&mut stage, 4_000)),
+        0,
+        "a status is inherited although the fleet differs"
+    );
+}
+
+#[test]
+fn a_safe_that_came_with_a_sites_return_is_not_inherited_once_that_site_is_away_again() {
+    let mut stage = slow_to_take_over(SLOW);
+    stage.cut_off.extend([(2, 0), (2, 1), (2, 2)]);
+    stage.run(25_000);
+    assert_eq!(answer(&stage, "acme"), Some((State::Uncertain, false)));
+    // The standbys keep the view from before the return.
+    stage.cut_off.clear();
+    stage.redial(2);
+    stage.loses_views = true;
+    let before = stage.changes.len();
+    until_the_store_is_ahead(&mut stage, |stage| stage.changes.len() > before);
+    assert!(matches!(stage.changes.last().unwrap().status, safezone_protocol::Status::Safe(_)));
+    stage.cut_off.extend([(2, 0), (2, 1), (2, 2)]);
+    stage.loses_views = false;
+    assert_eq!(inherited_ms(&answers(&mut stage, 4_000)), 0, "SAFE is inherited although a site is missing");
+}
+
+#[test]
+fn a_change_that_the_last_view_did_not_know_is_inherited_if_nothing_is_in_doubt() {
+    let mut stage = slow_to_take_over(SLOW);
+    stage.set(1, "acme", [2_000, 1_000]);
+    until_the_store_is_ahead(&mut stage, Stage::has_paged);
+    assert!(answers(&mut stage, 1_000).contains(&Some((State::Firing, true))));
+}
+
+#[test]
+fn no_status_is_inherited_from_a_store_that_may_have_lost_a_change() {
+    let mut stage = slow_to_take_over(SLOW);
+    kill_the_leader(&mut stage);
+    stage.let_the_store_elect();
+    assert_eq!(inherited_ms(&answers(&mut stage, 4_000)), 0, "a status is inherited with no continuity");
+}
+
+#[test]
+fn an_edit_ends_the_inherited_statuses() {
+    let mut stage = slow_to_take_over(SLOW);
+    kill_the_leader(&mut stage);
+    stage.run(800);
+    assert_eq!(answer(&stage, "acme"), Some((State::Safe, true)));
+    stage.apply_rules_at(
+        1,
+        &format!("{KEYED_CONFIG}{ERRORS}{SLOW}[[rule]]\nname = 'other'\nvalue = 'count()'\nabove = 1e9"),
+    );
+    stage.run(100);
+    assert_eq!(inherited_ms(&answers(&mut stage, 4_000)), 0);
+}
