@@ -1,6 +1,6 @@
 # Importing one more alert could restart every wait
 
-**Partly fixed.** Found by a tester of the connectors. Its script is `import_of_another_alert_restarts_every_wait`.
+**Fixed** by [the import's redesign](../import-of-vectors.md): there is no commonest metric. The rest of this file is about the earlier, partial fix. Found by a tester of the connectors. Its script is `import_of_another_alert_restarts_every_wait`.
 
 **How it showed.** A page came a whole `for` late.
 

@@ -1,6 +1,6 @@
 # An imported alert on a counter of seconds saw only whole seconds
 
-**Partly fixed.** Found by a tester of the connectors, with the script `imported-alert-on-a-counter-of-seconds`. ff81bee6 has it too.
+**Fixed** by [the import's redesign](../import-of-vectors.md): every counter counts with its fractions. The rest of this file is about the earlier, partial fix. Found by a tester of the connectors, with the script `imported-alert-on-a-counter-of-seconds`. ff81bee6 has it too.
 
 **How it showed.** Under `node_disk_read_time_seconds_total / node_disk_reads_completed_total > 0.02`, a disk at 0.01 read 0, and then 0.025 and paged, each time the counter passed a whole second. One at 0.04 was SAFE at 0 while Prometheus fired.
 

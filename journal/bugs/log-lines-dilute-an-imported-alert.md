@@ -1,6 +1,6 @@
 # The lines of an unrelated log diluted an imported alert
 
-**Partly fixed.** Found by a tester of the connectors, with the script `log-lines-dilute-an-imported-alert`. ff81bee6 has the false page, but not the wrong SAFE.
+**Fixed** by [the import's redesign](../import-of-vectors.md): a log counts for an imported rule only with `--log-metric`. The rest of this file is about the earlier, partial fix. Found by a tester of the connectors, with the script `log-lines-dilute-an-imported-alert`. ff81bee6 has the false page, but not the wrong SAFE.
 
 **How it showed.** A site had both an access log and `scrape`. Half of `db_queries_total` failed, and the rule was SAFE at 0.012, since 500 lines a second counted as good queries. A total of 20 read 520, and paged.
 

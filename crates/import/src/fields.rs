@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use safezone_rules::series::SeriesField;
 use toml::Value;
 
 /// The field in which `scrape` gives a metric's name.
@@ -36,6 +37,8 @@ pub enum Number {
     MeanRest,
     /// What a counter has gained beyond the record's weight, which is whole.
     Fraction,
+    /// 1 in the record of a series that is no number.
+    Nan,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,14 +56,17 @@ impl Number {
             Self::Mean => "__mean__",
             Self::MeanRest => "__mean_rest__",
             Self::Fraction => "__fraction__",
+            Self::Nan => "__nan__",
         }
     }
 
     pub fn field(self) -> Field {
-        Field::Number {
-            number: self,
-            decimals: if matches!(self, Self::MeanRest | Self::Fraction) { FINE_DECIMALS } else { DECIMALS },
-        }
+        let decimals = match self {
+            Self::MeanRest | Self::Fraction => FINE_DECIMALS,
+            Self::Nan => 0,
+            _ => DECIMALS,
+        };
+        Field::Number { number: self, decimals }
     }
 
     /// The field that is fine enough to be compared with `limit`.
@@ -87,16 +93,19 @@ pub fn as_read(bound: f64) -> f64 {
 
 impl Field {
     /// Its line under `[fields]`. `metrics` are those whose records the rules read it of.
-    pub fn declaration(&self, metrics: &BTreeSet<String>, log_metric: &str) -> String {
+    pub fn declaration(&self, metrics: &BTreeSet<String>, log_metric: Option<&str>) -> String {
+        let required = format!("required = {}", Value::from(is_one_of(metrics, log_metric)));
         let Self::Number { number, decimals } = *self else {
-            return format!("{self} = {{ type = \"string\", default = \"{NO_LABEL}\" }}\n");
+            let is_series = SeriesField::named(&self.to_string()).is_some();
+            let presence = if is_series { required } else { format!("default = \"{NO_LABEL}\"") };
+            return format!("{self} = {{ type = \"string\", {presence} }}\n");
         };
         let path =
             if *self == number.field() { String::new() } else { format!(", path = \"{}\"", number.path()) };
         let presence = match number {
             Number::Highest => format!("default = 9{}", "0".repeat(18 - decimals)),
-            Number::MeanRest | Number::Fraction => "default = 0".into(),
-            _ => format!("required = {}", Value::from(is_one_of(metrics, log_metric))),
+            Number::MeanRest | Number::Fraction | Number::Nan => "default = 0".into(),
+            _ => required,
         };
         format!("{self} = {{ type = \"number\", decimals = {decimals}{path}, {presence} }}\n")
     }
@@ -115,8 +124,9 @@ impl fmt::Display for Field {
 /// The test for the records of some metrics. One with no name, as from a log, stands for one more of `log_metric`.
 ///
 /// That is said here and not in the field's default, whose edit would give every rule new sums.
-pub fn is_one_of(metrics: &BTreeSet<String>, log_metric: &str) -> String {
-    let names = metrics.iter().map(String::as_str).chain(metrics.contains(log_metric).then_some(NO_LABEL));
+pub fn is_one_of(metrics: &BTreeSet<String>, log_metric: Option<&str>) -> String {
+    let of_logs = log_metric.filter(|metric| metrics.contains(*metric)).map(|_| NO_LABEL);
+    let names = metrics.iter().map(String::as_str).chain(of_logs);
     match &Vec::from_iter(names.map(|metric| format!("'{metric}'")))[..] {
         [only] => format!("{NAME} == {only}"),
         several => format!("{NAME} in [{}]", several.join(", ")),

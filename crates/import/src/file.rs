@@ -1,15 +1,18 @@
 //! The text of the rule file that is made.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use safezone_rules::series::SeriesField;
 use toml::Value;
 
 use crate::Fleet;
+use crate::condition::Side;
 use crate::fields::{Field, LINE, NAME, NO_LABEL, Number, is_one_of};
 use crate::formula::duration;
-use crate::promql::Side;
 use crate::threshold::Threshold;
+
+/// The most that a key may have. A series' labels together are longer than most keys.
+const SERIES_BYTES: i64 = 1024;
 
 /// An alert that has been translated.
 pub struct Rule {
@@ -25,18 +28,12 @@ pub struct Rule {
 /// A file with these rules, and the fields that they read.
 pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, fleet: &Fleet) -> String {
     let site_labels = &fleet.site_labels;
-    // How often each metric is used. Among equals, the one that came first is the greatest.
-    let mut uses = BTreeMap::<&str, (usize, Reverse<usize>)>::new();
     let mut needed_by = BTreeMap::<Field, BTreeSet<String>>::new();
     for rule in rules.clone() {
         for test in rule.threshold.value.lines().into_iter().flat_map(|total| &total.tests) {
             needed_by.entry(test.field.clone()).or_default();
         }
         for total in rule.threshold.value.totals() {
-            for metric in &total.metrics {
-                let unused = (0, Reverse(uses.len()));
-                uses.entry(metric).or_insert(unused).0 += 1;
-            }
             let numbers = match total.field {
                 Some(Number::Observed) => {
                     [Number::Observed, Number::Highest].map(|it| it.field_for(rule.threshold.limit)).into()
@@ -52,8 +49,7 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, fleet: &Fleet) ->
         }
     }
     needed_by.retain(|field, _| !site_labels.contains(&field.to_string()));
-    let commonest = uses.iter().max_by_key(|(_, uses)| **uses).map_or("", |(metric, _)| metric);
-    let log_metric = fleet.log_metric.as_deref().unwrap_or(commonest);
+    let log_metric = fleet.log_metric.as_deref();
     needed_by.remove(&Field::Label(NAME.into()));
     let mut text = format!("[fields]\n{NAME} = {{ type = \"string\", default = \"{NO_LABEL}\" }}\n");
     text.extend(needed_by.iter().map(|(field, metrics)| field.declaration(metrics, log_metric)));
@@ -61,7 +57,7 @@ pub fn text<'a>(rules: impl Iterator<Item = &'a Rule> + Clone, fleet: &Fleet) ->
     if has_fractions || rules.clone().any(|rule| !rule.threshold.value.lines().is_empty()) {
         text += &format!("{LINE} = {{ type = \"number\", default = 1 }}\n");
     }
-    rules.fold(text, |text, rule| text + "\n" + &rule.text(fleet, log_metric))
+    rules.fold(text, |text, rule| text + "\n" + &rule.text(fleet))
 }
 
 /// Text as the lines of a comment.
@@ -72,23 +68,24 @@ pub fn comment(text: &str) -> String {
 }
 
 impl Rule {
-    fn text(&self, fleet: &Fleet, log_metric: &str) -> String {
-        let site_labels = &fleet.site_labels;
+    /// Its `by`, as the file has it.
+    pub fn places(&self, fleet: &Fleet) -> Vec<String> {
+        let place = |label: &String| {
+            if fleet.site_labels.contains(label) { format!("site.{label}") } else { label.clone() }
+        };
+        self.by.iter().map(place).collect()
+    }
+
+    fn text(&self, fleet: &Fleet) -> String {
+        let (site_labels, log_metric) = (&fleet.site_labels, fleet.log_metric.as_deref());
         let Threshold { side, limit, min_records, metrics, tests, window, .. } = &self.threshold;
         let tests_of = |are_of_sites: bool| {
             let tests = tests.iter().filter(move |test| site_labels.contains(&test.label) == are_of_sites);
             tests.map(|test| test.text.clone())
         };
-        // The lines of an unrelated log would dilute a share. They lack the labels that select its part.
-        let may_be_unrelated = fleet.log_metric.is_none() && metrics.contains(log_metric);
-        let labels = self.threshold.share_labels.iter().filter(|_| may_be_unrelated);
-        let of_logs = labels.map(|label| format!("({NAME} != '{NO_LABEL}' or {label} != '{NO_LABEL}')"));
-        let filter = [is_one_of(metrics, log_metric)].into_iter().chain(tests_of(false)).chain(of_logs);
+        let filter = [is_one_of(metrics, log_metric)].into_iter().chain(tests_of(false));
         let filter = Vec::from_iter(filter).join(" and ");
         let sites = Vec::from_iter(tests_of(true)).join(" and ");
-        let place = |label: &String| {
-            if site_labels.contains(label) { format!("site.{label}") } else { label.clone() }
-        };
         let table =
             |entries: &BTreeMap<String, String>| (!entries.is_empty()).then(|| entries.clone().into());
         let settings = [
@@ -96,9 +93,13 @@ impl Rule {
             ("value", Some(self.threshold.spell_value(log_metric).into())),
             ("where", Some(filter.into())),
             ("sites", (!sites.is_empty()).then(|| sites.into())),
-            ("by", (!self.by.is_empty()).then(|| Vec::from_iter(self.by.iter().map(place)).into())),
+            ("by", (!self.by.is_empty()).then(|| self.places(fleet).into())),
             (if *side == Side::Above { "above" } else { "below" }, Some((*limit).into())),
             ("window", Some(duration(*window).into())),
+            (
+                "max_key_bytes",
+                self.by.iter().any(|it| SeriesField::named(it).is_some()).then_some(SERIES_BYTES.into()),
+            ),
             ("min_records", min_records.map(|records| i64::try_from(records).unwrap_or(i64::MAX).into())),
         ];
         let waits = self.waits.iter().map(|(name, length)| (*name, Some(Value::from(&**length))));

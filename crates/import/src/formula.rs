@@ -11,8 +11,8 @@ pub struct Test {
     pub label: String,
     pub text: String,
     pub field: Field,
-    /// Whether it is an `=` or `=~` that a series without the label fails.
-    pub needs_label: bool,
+    /// Whether all the series that pass it have the same value of the label.
+    pub is_equality: bool,
 }
 
 /// The increase of some series over a window.
@@ -60,7 +60,7 @@ pub struct Shared<'a> {
     pub window: Duration,
     pub limit: f64,
     pub is_strictly_below: bool,
-    pub log_metric: &'a str,
+    pub log_metric: Option<&'a str>,
 }
 
 impl Formula {
@@ -110,22 +110,42 @@ impl Formula {
         }
     }
 
+    /// Its one total, if it is a multiple of that. A sum of it over series is then the same formula of their sum.
+    pub fn as_linear(&self) -> Option<&Total> {
+        match self {
+            Self::Total(total) => Some(total),
+            Self::Binary(left, '*' | '/', right) if matches!(**right, Self::Number(_)) => left.as_linear(),
+            Self::Binary(left, '*', right) if matches!(**left, Self::Number(_)) => right.as_linear(),
+            _ => None,
+        }
+    }
+
+    pub fn edit_totals(&mut self, edit: &mut dyn FnMut(&mut Total)) {
+        match self {
+            Self::Number(_) => {}
+            Self::Total(total) | Self::Quantile(_, total) | Self::Lines(total) => edit(total),
+            Self::Binary(left, _, right) => {
+                left.edit_totals(edit);
+                right.edit_totals(edit);
+            }
+            Self::Call(_, operands) => operands.iter_mut().for_each(|it| it.edit_totals(edit)),
+        }
+    }
+
     /// Changes what some of its totals are while they have no series.
     pub fn replace_if_absent(&mut self, old: IfAbsent, new: IfAbsent) {
-        match self {
-            Self::Total(total) if total.if_absent == old => total.if_absent = new,
-            Self::Binary(left, _, right) => {
-                left.replace_if_absent(old, new);
-                right.replace_if_absent(old, new);
+        self.edit_totals(&mut |total| {
+            if total.if_absent == old {
+                total.if_absent = new;
             }
-            Self::Call(_, operands) => operands.iter_mut().for_each(|it| it.replace_if_absent(old, new)),
-            _ => {}
-        }
+        });
     }
 
     pub fn spell(&self, shared: &Shared) -> String {
         match self {
-            Self::Number(number) if *number != 0.0 && number.abs() < 1e-12 => format!("{number:e}"),
+            Self::Number(number) if *number != 0.0 && !(1e-12..1e12).contains(&number.abs()) => {
+                format!("{number:e}")
+            }
             Self::Number(number) => number.to_string(),
             Self::Total(total) if total.field == Some(Number::Fraction) => {
                 let whole = Self::Total(Total { field: None, ..total.clone() }).spell(shared);
@@ -178,19 +198,6 @@ impl Formula {
         }
     }
 
-    /// The labels that a series needs to be in the part of each mean.
-    pub fn share_labels(&self, shared: &Shared) -> BTreeSet<String> {
-        match self {
-            Self::Binary(part, ..) if self.as_mean(shared).is_some() => {
-                let own = part.totals().into_iter().flat_map(|total| total.tests.difference(shared.tests));
-                own.filter(|test| test.needs_label).map(|test| test.label.clone()).collect()
-            }
-            Self::Binary(left, _, right) => &left.share_labels(shared) | &right.share_labels(shared),
-            Self::Call(_, operands) => operands.iter().flat_map(|it| it.share_labels(shared)).collect(),
-            _ => BTreeSet::new(),
-        }
-    }
-
     /// A total that is divided by the count of all records in the same window.
     fn as_mean(&self, shared: &Shared) -> Option<String> {
         let Self::Binary(part, '/', whole) = self else { return None };
@@ -214,13 +221,18 @@ impl Total {
         Some(Self { metrics, tests, field: None, is_rate: false, window, offset, if_absent })
     }
 
+    /// Whether it is the increase of counters, and so is never negative.
+    pub fn is_count(&self) -> bool {
+        matches!(self.field, None | Some(Number::Fraction))
+    }
+
     pub fn needs_series(&self) -> bool {
         matches!(self.if_absent, IfAbsent::NoValue | IfAbsent::NoQuotient)
     }
 
-    /// Whether it is the count of a rule's records.
+    /// Whether it is the count of a rule's records, apart from their fractions.
     pub fn counts_all(&self, shared: &Shared) -> bool {
-        self.term(shared).is_none() && self.period(shared).is_empty()
+        self.is_count() && self.own_tests(shared).is_empty() && self.period(shared).is_empty()
     }
 
     /// Whether all that it adds up is among the series and the time of another.
@@ -242,13 +254,14 @@ impl Total {
         let tests = self.own_tests(shared);
         let mean = self.field.map(|number| match number {
             Number::Fraction => format!("{LINE} * {}", number.field()),
-            _ => format!("{} + {}", Number::Mean.field(), Number::MeanRest.field()),
+            _ if tests.is_empty() => format!("{} + {}", Number::Mean.field(), Number::MeanRest.field()),
+            _ => format!("({} + {})", Number::Mean.field(), Number::MeanRest.field()),
         });
         match (mean, tests.is_empty()) {
             (None, true) => None,
             (None, false) => Some(tests),
             (Some(mean), true) => Some(mean),
-            (Some(mean), false) => Some(format!("({mean}) * ({tests})")),
+            (Some(mean), false) => Some(format!("{mean} * ({tests})")),
         }
     }
 

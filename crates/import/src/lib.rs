@@ -2,25 +2,33 @@
 //!
 //! An alert is translated so that it fires for the same series, or it is skipped with the reason. None is approximated.
 
+mod condition;
 mod fields;
 mod file;
 mod formula;
+mod grouping;
+mod nan;
 mod presence;
 mod promql;
 mod quotients;
-#[cfg(test)]
-mod tests;
+mod selector;
+mod templates;
 mod threshold;
+mod vector;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, anyhow, ensure};
 use safezone_rules::RuleSet;
+use safezone_rules::series::SeriesField;
 use serde::{Deserialize, Deserializer};
 
 use self::file::Rule;
-use self::promql::{Meaning, Recordings};
+use self::grouping::Grouping;
+use self::promql::Recordings;
+use self::templates::{Places, restates, shows_value};
 use self::threshold::Threshold;
+use self::vector::Branch;
 
 /// What has come of a file.
 #[derive(Debug)]
@@ -80,7 +88,7 @@ fn texts<'de, D: Deserializer<'de>>(yaml: D) -> Result<BTreeMap<String, String>,
 pub struct Fleet {
     /// The labels that belong to sites, and not to records.
     pub site_labels: BTreeSet<String>,
-    /// The metric that a record with no `__name__` counts as, if not the one that the rules use most.
+    /// The metric that a record with no `__name__` counts as. With none, such a record counts for no rule.
     pub log_metric: Option<String>,
 }
 
@@ -100,14 +108,19 @@ pub fn prometheus(yaml: &str, fleet: &Fleet) -> anyhow::Result<Import> {
     }
     let alerts = Vec::from_iter(entries.iter().filter_map(|entry| Some((entry.alert.as_ref()?, entry))));
     ensure!(!alerts.is_empty(), "it has no alert under `groups`");
+    let mut imported = 0;
     for &(name, entry) in &alerts {
-        match importer.translate(name, entry) {
-            Ok(rule) => importer.rules.push(rule),
-            Err(why) => importer.notes.push(format!("skipped {name}: {why:#}")),
+        let before = (importer.rules.len(), importer.notes.len());
+        match importer.add(name, entry) {
+            Ok(()) => imported += 1,
+            Err(why) => {
+                importer.rules.truncate(before.0);
+                importer.notes.truncate(before.1);
+                importer.notes.push(format!("skipped {name}: {why:#}"));
+            }
         }
     }
-    let (imported, text) = (importer.rules.len(), importer.text());
-    let text = (imported > 0).then(|| check(&text).map(|()| text)).transpose()?;
+    let text = (imported > 0).then(|| importer.text()).map(|text| check(&text).map(|_| text)).transpose()?;
     Ok(Import { text, imported, skipped: alerts.len() - imported, notes: importer.notes })
 }
 
@@ -119,16 +132,34 @@ struct Importer<'a> {
 }
 
 impl Importer<'_> {
-    fn translate(&mut self, alert: &str, entry: &Entry) -> anyhow::Result<Rule> {
-        let Meaning { condition, by, mut labels, has_its_value } =
-            promql::meaning(&entry.expr, &self.recordings)?;
+    fn add(&mut self, alert: &str, entry: &Entry) -> anyhow::Result<()> {
+        for branch in promql::meaning(&entry.expr, &self.recordings)? {
+            let rule = self.translate(alert, entry, &branch)?;
+            self.rules.push(rule);
+        }
+        Ok(())
+    }
+
+    /// The fields and the labels of sites that tell a grouping's series apart.
+    fn by(&self, grouping: &Grouping) -> anyhow::Result<BTreeSet<String>> {
+        let sites = &self.fleet.site_labels;
+        let by = match grouping {
+            Grouping::By(labels) => labels.clone(),
+            Grouping::Without(left_out) => {
+                let series = SeriesField::name_without((left_out - sites).iter().map(String::as_str));
+                let series = series
+                    .context("`without` names a label with two underscores in a row, or one at its end")?;
+                (sites - left_out).into_iter().chain([series]).collect()
+            }
+        };
+        by.iter().try_for_each(|label| selector::check_name(label))?;
+        Ok(by)
+    }
+
+    fn translate(&mut self, alert: &str, entry: &Entry, branch: &Branch) -> anyhow::Result<Rule> {
+        let ((condition, has_its_value), by) = (branch.condition()?, self.by(&branch.grouping)?);
         let keeps_value = has_its_value && entry.annotations.values().any(|it| shows_value(it));
         let threshold = Threshold::of(&condition, !by.is_empty(), keeps_value)?;
-        let renamed = |templates: &BTreeMap<String, String>| {
-            BTreeMap::from_iter(templates.iter().map(|(name, it)| (name.clone(), with_group_labels(it, &by))))
-        };
-        labels.extend(renamed(&entry.labels));
-        let annotations = renamed(&entry.annotations);
         let totals = threshold.value.totals();
         let mut own_tests = totals.iter().flat_map(|total| total.tests.difference(&threshold.tests));
         if let Some(test) = own_tests.find(|test| self.fleet.site_labels.contains(&test.label)) {
@@ -141,25 +172,36 @@ impl Importer<'_> {
                 humantime::parse_duration(text).with_context(|| format!("its `{setting}` is bad"))?;
             waits.extend((!length.is_zero()).then(|| (setting, formula::duration(length))));
         }
+        let is_grouped_by =
+            |label: &str| branch.grouping.has(label) && !self.fleet.site_labels.contains(label);
+        let own_labels =
+            entry.labels.iter().filter(|(name, text)| !(is_grouped_by(name) && restates(name, text)));
+        let own_labels = Vec::from_iter(own_labels);
         let mut rule = Rule {
             name: self.free_name(alert),
             expr: entry.expr.clone(),
             threshold,
             by,
             waits,
-            labels,
+            labels: branch.constants.clone(),
             annotations: BTreeMap::new(),
         };
-        let fleet = self.fleet;
-        let check_alone = |rule: &Rule| check(&file::text([rule].into_iter(), fleet));
-        check_alone(&rule)?;
         if rule.name != alert {
             self.notes
-                .push(format!("renamed {alert} to {}: names are unique, and have no spaces", rule.name));
+                .push(format!("named the rule of {alert} {}; its pages keep their `alertname`", rule.name));
+            rule.labels.insert("alertname".into(), alert.into());
         }
+        let fleet = self.fleet;
+        let check_alone = |rule: &Rule| check(&file::text([rule].into_iter(), fleet));
+        // A group's label is renamed on a page if the rule has one of that name, whatever its text is.
+        rule.labels.extend(own_labels.iter().map(|(name, _)| ((*name).clone(), "-".into())));
+        let on_pages = check_alone(&rule)?.rules()[0].group_label_names();
+        let places = Places::new(branch, rule.by.iter().cloned().zip(on_pages).collect());
+        rule.labels.extend(own_labels.iter().map(|(name, text)| ((*name).clone(), places.translate(text))));
+        check_alone(&rule)?;
         // Labels route a page, so an alert goes with them or not at all. It is of use without an annotation.
-        for (name, template) in &annotations {
-            rule.annotations.insert(name.clone(), template.clone());
+        for (name, template) in &entry.annotations {
+            rule.annotations.insert(name.clone(), places.translate(template));
             let is_true = has_its_value && !rule.threshold.is_share || !shows_value(template);
             let checked =
                 is_true.then(|| check_alone(&rule)).context("the rule's value is not Prometheus's `$value`");
@@ -183,10 +225,16 @@ impl Importer<'_> {
         // Either name of a histogram scrapes all of it.
         let metrics = BTreeSet::from_iter(metrics.filter(|metric| !metric.ends_with("_bucket")));
         let flags = String::from_iter(metrics.iter().map(|metric| format!(" --metric {metric}")));
+        let logs = match self.fleet.log_metric {
+            Some(_) => "",
+            None => {
+                "The lines of a log count for none of these rules. To count them, import again with --log-metric.\n"
+            }
+        };
         let head = format!(
             "Imported from Prometheus. At each site, run for each exporter:\n\n    \
              safezone scrape EXPORTER_URL{flags} --url SITE\n\n\
-             Add --label for each label that Prometheus gives the target, such as job=api.\n"
+             Add --label for each label that Prometheus gives the target, such as job=api.\n{logs}"
         );
         let comments =
             file::comment(&[head].iter().chain(&self.notes).cloned().collect::<Vec<_>>().join("\n"));
@@ -194,25 +242,6 @@ impl Importer<'_> {
     }
 }
 
-/// Makes a template name each label in `by` as a page does, which has some names for itself.
-fn with_group_labels(template: &str, by: &BTreeSet<String>) -> String {
-    let taken = safezone_rules::Rule::TAKEN_LABELS.into_iter().filter(|label| by.contains(*label));
-    let spellings = taken.flat_map(|label| ["$labels.", ".Labels."].map(|labels| (labels, label)));
-    spellings.fold(template.into(), |template, (labels, label)| {
-        let old = format!("{labels}{label}");
-        let mut parts = template.split(&old);
-        let first = parts.next().unwrap_or_default().to_owned();
-        parts.fold(first, |text, rest| {
-            let is_longer = rest.starts_with(|next: char| next.is_ascii_alphanumeric() || next == '_');
-            format!("{text}{labels}{}{label}{rest}", if is_longer { "" } else { "group_" })
-        })
-    })
-}
-
-fn shows_value(template: &str) -> bool {
-    template.contains("$value") || template.contains(".Value")
-}
-
-fn check(text: &str) -> anyhow::Result<()> {
-    RuleSet::parse_new(text).map(drop).map_err(|mistakes| anyhow!(mistakes.first()))
+fn check(text: &str) -> anyhow::Result<RuleSet> {
+    RuleSet::parse_new(text).map_err(|mistakes| anyhow!(mistakes.first()))
 }

@@ -3,9 +3,9 @@
 //! There a sum over no series has no value, and neither has anything that is made of it. A rule's sum is 0 then, as it is for
 //! series that stand still. Only their `lines` tell the two apart, so those are tested wherever the 0 could fire.
 
+use crate::condition::Condition;
 use crate::fields::{Field, NAME, NAMES_ALL, NO_LABEL, Number};
 use crate::formula::{Formula, IfAbsent, Test, Total, apply};
-use crate::promql::{Condition, Side};
 
 /// Far beyond any sum.
 const HUGE: f64 = 1e50;
@@ -35,8 +35,7 @@ pub fn required(condition: &Condition) -> Condition {
             None => lines,
         };
         // A default zone leaves out what is not linear. So with `abs`, the comparison alone proves a key calm.
-        let value = Formula::Call("abs", vec![lines]);
-        let is_present = Condition::Crosses { value, side: Side::Above, limit: 0.5, is_strict: true };
+        let is_present = Condition::above(Formula::Call("abs", vec![lines]), 0.5);
         Condition::Both(all.into(), is_present.into())
     })
 }
@@ -56,7 +55,7 @@ fn untold(total: &Total, value: &Formula) -> Option<Total> {
         label: label.into(),
         text: format!("{label} == '{NO_LABEL}'"),
         field: Field::Label(label.into()),
-        needs_label: false,
+        is_equality: false,
     });
     Some(all)
 }

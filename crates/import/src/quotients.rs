@@ -3,9 +3,8 @@
 //! There `1 / 0` is infinite, and can fire, and `0 / 0` fails only its own comparison. In a rule either leaves the whole value
 //! undefined. Wherever that would change the verdict, the divisor is kept above zero.
 
-use crate::fields::Number;
-use crate::formula::{Formula, tidy};
-use crate::promql::{Condition, Side};
+use crate::condition::{Condition, Side};
+use crate::formula::{Formula, IfAbsent, Total, tidy};
 
 /// Far under any divisor but zero.
 const TINY: f64 = 1e-20;
@@ -53,9 +52,40 @@ pub fn defined(condition: &Condition, may_vanish: &dyn Fn(&Formula) -> bool) -> 
         Formula::binary(dividend, '/', divisor)
     });
     guards.into_iter().fold(Condition::Crosses { value: defined, side, limit, is_strict }, |all, value| {
-        let guard = Condition::Crosses { value, side: Side::Above, limit: 0.0, is_strict: true };
-        Condition::Both(all.into(), guard.into())
+        Condition::Both(all.into(), Condition::above(value, 0.0).into())
     })
+}
+
+/// One of the series that `sum` adds up.
+pub struct Term {
+    /// It is 0 while the series is absent, or is `0 / 0`.
+    pub value: Formula,
+    /// For a quotient, a value that is above 0 at other times.
+    pub presence: Option<Formula>,
+}
+
+/// `None` unless the series is a sum of counters, or is divided by one.
+pub fn term_of_sum(series: &Formula) -> Option<Term> {
+    let counts_as_zero =
+        |it: &Formula| !it.totals().into_iter().any(Total::needs_series) && it.at(&|_| None) == 0.0;
+    if counts_as_zero(series) {
+        return Some(Term { value: series.clone(), presence: None });
+    }
+    let Formula::Binary(dividend, '/', divisor) = series else { return None };
+    let Formula::Total(total) = &**divisor else { return None };
+    if !counts_as_zero(dividend) || !total.is_count() {
+        return None;
+    }
+    let divisor = Formula::Total(Total { if_absent: IfAbsent::Zero, ..total.clone() });
+    let above_zero = Formula::Call("max", vec![divisor.clone(), Formula::Number(TINY)]);
+    let quotient = Formula::binary((**dividend).clone(), '/', above_zero);
+    if is_part_of(dividend, &divisor) {
+        return Some(Term { value: quotient, presence: Some(divisor) });
+    }
+    let has_divisor = Formula::Call("min", vec![Formula::Lines(total.clone()), Formula::Number(1.0)]);
+    let if_divided = |formula| Formula::binary(formula, '*', has_divisor.clone());
+    let presence = if_divided(Formula::binary(size(dividend), '+', divisor));
+    Some(Term { value: if_divided(quotient), presence: Some(presence) })
 }
 
 /// Replaces each quotient whose divisor can be zero, the innermost first. `change` gets it as it was, and its new operands.
@@ -96,7 +126,7 @@ fn can_be_zero(formula: &Formula) -> bool {
 
 fn is_count(formula: &Formula) -> bool {
     match formula {
-        Formula::Total(total) => matches!(total.field, None | Some(Number::Fraction)),
+        Formula::Total(total) => total.is_count(),
         Formula::Binary(left, '+', right) => is_count(left) && is_count(right),
         _ => false,
     }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
+use crate::condition::{Condition, Side};
 use crate::fields::{Number, as_read};
-use crate::formula::{Formula, Shared, Test, Total, tidy};
+use crate::formula::{Formula, IfAbsent, Shared, Test, Total, tidy};
+use crate::nan::numbers_only;
 use crate::presence::required;
-use crate::promql::{Condition, Side};
 use crate::quotients::defined;
 
 /// Takes a value that is a little beyond its limit so far beyond that `min` or `max` gives the other.
@@ -29,8 +30,6 @@ pub struct Threshold {
     pub metrics: BTreeSet<String>,
     /// Those of every total.
     pub tests: BTreeSet<Test>,
-    /// The labels that select the part of a share without which it cannot fire.
-    pub share_labels: BTreeSet<String>,
     /// The longest.
     pub window: Duration,
 }
@@ -55,7 +54,7 @@ impl Threshold {
             window,
             limit: all.limit,
             is_strictly_below: false,
-            log_metric: "",
+            log_metric: None,
         };
         let has_offset = totals.iter().any(|total| !total.offset.is_zero());
         let guarded = guard(condition, &shared).filter(|_| !has_offset);
@@ -72,7 +71,7 @@ impl Threshold {
             true => matches!(divisor, Formula::Total(total) if total.term(&shared).is_none()),
             false => !is_guarded,
         };
-        let exact = |condition| defined(&required(condition), &may_vanish);
+        let exact = |condition| numbers_only(&defined(&required(condition), &may_vanish));
         let (Limited { mut value, side, limit }, min_records) = match guarded {
             Some((rest, records)) if is_grouped => (join(&exact(rest), keeps_value), Some(records)),
             _ => (join(&exact(condition), keeps_value || guarded.is_some()), None),
@@ -102,24 +101,15 @@ impl Threshold {
             is_share: false,
             is_strictly_below,
             min_records,
-            share_labels: share_labels(condition, &shared),
             metrics,
             tests,
             window,
         })
     }
 
-    pub fn spell_value(&self, log_metric: &str) -> String {
+    pub fn spell_value(&self, log_metric: Option<&str>) -> String {
         let Self { ref metrics, ref tests, window, limit, is_strictly_below, .. } = *self;
         self.value.spell(&Shared { metrics, tests, window, limit, is_strictly_below, log_metric })
-    }
-}
-
-fn share_labels(condition: &Condition, shared: &Shared) -> BTreeSet<String> {
-    match condition {
-        Condition::Crosses { value, .. } => value.share_labels(shared),
-        Condition::Both(a, b) => &share_labels(a, shared) | &share_labels(b, shared),
-        Condition::Either(a, b) => &share_labels(a, shared) & &share_labels(b, shared),
     }
 }
 
@@ -136,7 +126,7 @@ fn as_shares(condition: &Condition) -> Option<Condition> {
                     label: "le".into(),
                     text: format!("{field} {operator} {}", as_read(limit)),
                     field,
-                    needs_label: false,
+                    is_equality: false,
                 }
             }));
             let value = Formula::binary(Formula::Total(beyond), '/', Formula::Total(all));
@@ -160,7 +150,10 @@ fn guard<'a>(condition: &'a Condition, shared: &Shared) -> Option<(&'a Condition
         let seconds = if total.is_rate { total.window.as_secs_f64() } else { 1.0 };
         // `min_records` is about the longest window in the value.
         let has_its_window = join(rest, false).value.totals().iter().any(|it| it.window == total.window);
-        (has_its_window && limit >= 0.0 && total.counts_all(shared))
+        // It counts whole units, which is what the least count beside a share is about.
+        let is_whole = total.field.is_none()
+            || rest.totals().iter().any(|it| it.if_absent == IfAbsent::NoQuotient && it.counts_all(shared));
+        (has_its_window && is_whole && limit >= 0.0 && total.counts_all(shared))
             .then(|| (&**rest, tidy(limit * seconds).floor() as u64 + 1))
     })
 }

@@ -16,7 +16,40 @@ use serde_json::{Value, json};
 
 /// They are 10 s apart, and the alert is judged at the last.
 const READINGS: usize = 26;
-const GROUPS: [&str; 3] = ["p", "q", ""];
+/// The labels `c` and `a` of each series.
+const SERIES: [[&str; 2]; 5] = [["p", ""], ["p", "x"], ["q", "x"], ["q", "y"], ["", ""]];
+
+/// What an alert keeps of its series' labels.
+#[derive(Clone, Copy, PartialEq)]
+enum Kept {
+    Nothing,
+    ByC,
+    WithoutA,
+    All,
+}
+
+impl Kept {
+    fn groups(self) -> Vec<[&'static str; 2]> {
+        let mut groups = Vec::from(SERIES.map(|[c, a]| match self {
+            Self::Nothing => ["", ""],
+            Self::ByC | Self::WithoutA => [c, ""],
+            Self::All => [c, a],
+        }));
+        groups.dedup();
+        groups
+    }
+
+    /// A group as a failed case names it.
+    fn name(self, [c, a]: [&str; 2]) -> String {
+        let labels = [("a", a), ("c", c)].into_iter().filter(|(_, value)| !value.is_empty());
+        let series = Vec::from_iter(labels.map(|(name, value)| format!("{name}={value:?}"))).join(", ");
+        match self {
+            Self::Nothing => String::new(),
+            Self::ByC => format!("{:?}", if c.is_empty() { "(none)" } else { c }),
+            Self::WithoutA | Self::All => format!("{:?}", format!("{{{series}}}")),
+        }
+    }
+}
 
 /// Each series' value at each reading.
 type Samples = BTreeMap<String, [Option<f64>; READINGS]>;
@@ -24,9 +57,11 @@ type Samples = BTreeMap<String, [Option<f64>; READINGS]>;
 /// Draws an alert. A sum between `«` and `»` may count as 0 while it has no series, as the guide says.
 struct Alert<'a> {
     random: &'a mut StdRng,
-    is_grouped: bool,
+    kept: Kept,
     /// The sums that have been drawn, each of which could be a recording rule.
     sums: Vec<String>,
+    /// The quotients that are recording rules of one name, and differ in a label.
+    parts: Vec<String>,
 }
 
 impl Alert<'_> {
@@ -42,7 +77,13 @@ impl Alert<'_> {
     }
 
     fn sum(&mut self, inner: &str) -> String {
-        let sum = format!("sum by ({}) ({inner})", if self.is_grouped { "c" } else { "" });
+        let sum = match self.kept {
+            Kept::Nothing => format!("sum({inner})"),
+            Kept::ByC => format!("sum by (c) ({inner})"),
+            Kept::WithoutA => format!("sum without (a, le, part, nth) ({inner})"),
+            Kept::All if inner.contains("le=") => format!("sum without (le) ({inner})"),
+            Kept::All => format!("({inner})"),
+        };
         self.sums.push(sum.clone());
         sum
     }
@@ -59,12 +100,15 @@ impl Alert<'_> {
             "h_sum{",
             "g_count{",
             "g_bucket{le='0.5',",
+            "g_bucket{le=~'1([.]0)?',",
         ]);
         let (function, window) = (self.any(&["rate", "rate", "increase"]), self.any(&["1m", "1m", "30s"]));
         let (matcher, offset) = (self.matcher(), self.any(&["", "", "", " offset 2m"]));
         let sum = self.sum(&format!("{function}({series}{matcher}}}[{window}]{offset})"));
         match may_be_zero && offset.is_empty() {
-            _ if !self.is_grouped && self.random.random_ratio(1, 8) => format!("({sum} or vector(0))"),
+            _ if self.kept == Kept::Nothing && self.random.random_ratio(1, 8) => {
+                format!("({sum} or vector(0))")
+            }
             true => format!("«{sum}»"),
             false => sum,
         }
@@ -82,6 +126,7 @@ impl Alert<'_> {
             format!("{a} / ({c} + {d})"),
             format!("({a} - {b}) / {c}"),
             format!("{a} / clamp_min({c}, 1)"),
+            format!("{a} / ({c} > 0.0171)"),
             format!("abs({a} - {b})"),
             format!("ln({a})"),
             format!("exp(-{a})"),
@@ -93,7 +138,16 @@ impl Alert<'_> {
         // No value is near any of these limits, where rounding would decide.
         let (operator, limit) = (self.operator(), self.any(&[0.05171, 0.53171, 0.97133, 4.31171, 217.131]));
         match self.random.random_range(0..10) {
-            0 if !a.contains("_sum") => format!("{a} == 0"),
+            0 if !a.contains("_sum") => format!("{a} {} 0", self.any(&["==", "!="])),
+            2 if self.parts.is_empty() && self.kept != Kept::All => {
+                let [reads, writes] = ["r", "e"].map(|metric| {
+                    let [part, all] =
+                        ["a='x'", ""].map(|it| self.sum(&format!("rate({metric}{{{it}}}[1m])")));
+                    format!("«{part}» / {all}")
+                });
+                self.parts = vec![reads, writes];
+                format!("sum without (part) (PARTS) {operator} {limit}")
+            }
             1 => {
                 let is_measured = a.contains("offset") && !c.contains("offset");
                 let c = if is_measured { format!("«{c}»") } else { c };
@@ -108,13 +162,19 @@ impl Alert<'_> {
     }
 
     fn quantile(&mut self) -> String {
-        let (by, matcher) = (if self.is_grouped { "le, c" } else { "le" }, self.matcher());
+        let matcher = self.matcher();
+        let by = match self.kept {
+            Kept::Nothing => "sum by (le)",
+            Kept::ByC => "sum by (le, c)",
+            Kept::WithoutA => "sum without (a, part, nth)",
+            Kept::All => "",
+        };
         let (rank, operator, limit) =
             (self.any(&[0.5131, 0.9371]), self.operator(), self.any(&[0.1, 0.5, 2.0]));
         let count = self.sum(&format!("rate(h_count{{{matcher}}}[1m])"));
         let guard = self.any(&[String::new(), format!(" and {count} > 20.51")]);
         format!(
-            "histogram_quantile({rank}, sum by ({by}) (rate(h_bucket{{{matcher}}}[1m]))) {operator} {limit}{guard}"
+            "histogram_quantile({rank}, {by} (rate(h_bucket{{{matcher}}}[1m]))) {operator} {limit}{guard}"
         )
     }
 
@@ -178,7 +238,7 @@ fn draw_samples(random: &mut StdRng, expr: &str) -> Samples {
     let mut samples = Samples::new();
     let is_used = |name: &&str| ["{", "_"].iter().any(|next| expr.contains(&format!("({name}{next}")));
     for name in ["r", "e", "h", "g"].into_iter().filter(is_used) {
-        for (c, a) in [("p", ""), ("p", "x"), ("q", "x"), ("q", "y"), ("", "")] {
+        for [c, a] in SERIES {
             let (bounds, size): (&[&str], _) = match name {
                 "h" => (&["0.1", "0.5", "2", "+Inf"], 0.375),
                 "g" if a == "x" => (&["0.25", "1", "+Inf"], 3e-7),
@@ -192,7 +252,7 @@ fn draw_samples(random: &mut StdRng, expr: &str) -> Samples {
 }
 
 /// The records that `scrape` sends, as the inputs of a case.
-fn scraped(samples: &Samples) -> Vec<Value> {
+fn scraped(samples: &Samples, rules: &RuleSet) -> Vec<Value> {
     let (mut metrics, mut input, start) = (Metrics::default(), Vec::new(), Instant::now());
     metrics.naming_interval = Some(Duration::ZERO);
     let wanted = ["r", "e", "e_seconds", "h", "g"].map(String::from);
@@ -204,55 +264,72 @@ fn scraped(samples: &Samples) -> Vec<Value> {
             read(&(types.to_owned() + "# TYPE e_seconds counter\n" + &String::from_iter(lines)), &wanted)
                 .unwrap();
         metrics.update(start + Duration::from_secs(seconds), page, |_, record| {
+            let mut record = json!(record);
+            let labels = BTreeMap::from_iter(
+                ["a", "c"].map(|it| (it.to_owned(), record[it].as_str().unwrap_or("").to_owned())),
+            );
+            for field in rules.series_fields() {
+                record[&field.name] = json!(field.value(&labels));
+            }
             input.push(json!({ "at": format!("{seconds}s"), "record": record }));
         });
     }
     input
 }
 
-/// A rule file with the alert, which reads these sums from recording rules.
-fn rule_file(expr: &str, recorded: &[String]) -> String {
-    let (mut expr, mut rules) = (expr.to_owned(), Vec::new());
+/// A rule file with the alert. It reads the `recorded` sums from recording rules, with labels as generators of objectives give.
+fn rule_file(expr: &str, parts: &[String], recorded: &[String]) -> String {
+    let (mut expr, mut rules) = (expr.replace("PARTS", "parts"), Vec::new());
+    for (nth, part) in parts.iter().enumerate() {
+        rules.push(json!({ "record": "parts", "expr": part.replace(['«', '»'], ""), "labels": { "part": nth.to_string() } }));
+    }
     for (nth, sum) in recorded.iter().enumerate() {
-        let name = format!("recorded:{nth}");
-        expr = expr.replace(sum, &name);
-        rules.push(json!({ "record": name, "expr": sum }));
+        if !sum.starts_with("sum") || sum.contains("without (le)") {
+            expr = expr.replace(sum, &format!("(series:{nth})"));
+            rules.push(json!({ "record": format!("series:{nth}"), "expr": sum }));
+            continue;
+        }
+        expr = expr.replace(sum, &format!("max without (nth) (recorded{{nth='{nth}'}})"));
+        rules.push(json!({ "record": "recorded", "expr": sum, "labels": { "nth": nth.to_string() } }));
     }
     rules.push(json!({ "alert": "A", "expr": expr }));
     json!({ "groups": [{ "rules": rules }] }).to_string()
 }
 
 /// The groups for which the imported alert fires.
-fn firing(file: &str, is_grouped: bool, mut input: Vec<Value>) -> Vec<&'static str> {
+fn firing(file: &str, kept: Kept, samples: &Samples) -> Vec<[&'static str; 2]> {
     let import = safezone_import::prometheus(file, &Default::default()).unwrap();
     let text = import.text.unwrap_or_else(|| panic!("{file}: {:?}", import.notes));
     let rules = RuleSet::parse_new(&format!("weight_field = '__weight__'\n{text}")).unwrap();
+    let mut input = scraped(samples, &rules);
     input.push(json!({ "times": 0, "record": {} }));
     let expected = json!({ "rule": "A", "at": "250s", "status": "SAFE" });
     let cases = json!({ "rules": "", "test": [{ "name": "a", "input": input, "expect": [expected] }] });
     let cases = Cases::parse(&toml::to_string(&cases).unwrap()).unwrap();
     let found = cases.run(&rules, &Default::default()).unwrap().remove(0).failures.concat();
-    assert!(!is_grouped || !found.contains("UNCERTAIN"), "{found}\n{text}");
-    let is_named = |group: &&str| match is_grouped {
-        true => found.contains(&format!("\"{}\"", if group.is_empty() { "(none)" } else { group })),
-        false => group.is_empty(),
-    };
-    GROUPS.into_iter().filter(|group| found.contains("FIRING") && is_named(group)).collect()
+    assert!(kept == Kept::Nothing || !found.contains("UNCERTAIN"), "{found}\n{text}");
+    kept.groups()
+        .into_iter()
+        .filter(|group| found.contains("FIRING") && found.contains(&kept.name(*group)))
+        .collect()
+}
+
+fn labelled(vector: &str, name: &str, value: &str) -> String {
+    format!("label_replace({vector}, '{name}', '{value}', '', '')")
 }
 
 /// A PromQL vector of zeros for these groups.
-fn zeros(groups: &[&str]) -> String {
-    let each = groups.iter().map(|group| format!(" or label_replace(vector(0), 'c', '{group}', '', '')"));
+fn zeros(groups: &[[&str; 2]]) -> String {
+    let each =
+        groups.iter().map(|[c, a]| format!(" or {}", labelled(&labelled("vector(0)", "c", c), "a", a)));
     format!("(vector(0) > 1{})", String::from_iter(each))
 }
 
-/// Makes `e` a counter of seconds, of which a series gains less than one in a window.
-fn in_seconds(samples: Samples) -> Samples {
-    let convert = |(series, values): (String, [Option<f64>; READINGS])| match series.strip_prefix("e{") {
-        Some(labels) => (format!("e_seconds{{{labels}"), values.map(|it| Some(it? / 4096.0))),
-        None => (series, values),
-    };
-    samples.into_iter().map(convert).collect()
+/// Makes `e` a counter of which a series gains less than one in a window.
+fn make_fractions(samples: &mut Samples) {
+    for (_, values) in samples.iter_mut().filter(|(series, _)| series.starts_with("e{")) {
+        *values = values.map(|it| Some(it? / 4096.0));
+    }
 }
 
 #[test]
@@ -261,34 +338,39 @@ fn drawn_alerts_give_the_verdict_of_promtool() {
 }
 
 #[test]
-fn drawn_alerts_on_a_counter_of_seconds_give_the_verdict_of_promtool() {
+fn drawn_alerts_on_a_counter_of_fractions_give_the_verdict_of_promtool() {
     compare_with_promtool(true);
 }
 
-fn compare_with_promtool(has_seconds: bool) {
+fn compare_with_promtool(has_fractions: bool) {
     let seeds = std::env::var("IMPORT_SEEDS").unwrap_or("0..200".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let test = |seed: u64| {
         let random = &mut StdRng::seed_from_u64(seed);
-        let is_grouped = random.random();
-        let mut alert = Alert { random, is_grouped, sums: Vec::new() };
-        let (mut marked, mut sums) = (alert.whole(), alert.sums);
-        let mut samples = draw_samples(random, &marked);
-        if has_seconds {
-            sums.iter_mut().chain([&mut marked]).for_each(|it| *it = it.replace("(e{", "(e_seconds{"));
-            samples = in_seconds(samples);
+        let kept =
+            *[Kept::Nothing, Kept::Nothing, Kept::ByC, Kept::WithoutA, Kept::All].choose(random).unwrap();
+        let mut alert = Alert { random, kept, sums: Vec::new(), parts: Vec::new() };
+        let (marked, sums, parts) = (alert.whole(), alert.sums, alert.parts);
+        // A part that is `0 / 0` is left out, as the guide says.
+        let each_part = parts
+            .iter()
+            .enumerate()
+            .map(|(nth, part)| labelled(&format!("{part} >= 0"), "part", &nth.to_string()));
+        let spelled_out = marked.replace("PARTS", &Vec::from_iter(each_part).join(" or "));
+        let mut samples = draw_samples(random, &spelled_out);
+        if has_fractions {
+            make_fractions(&mut samples);
         }
-        let expr = marked.replace(['«', '»'], "");
-        let groups = |recorded| firing(&rule_file(&expr, recorded), is_grouped, scraped(&samples));
+        let unmarked = |text: &str| text.replace(['«', '»'], "");
+        let groups = |recorded| firing(&rule_file(&unmarked(&marked), &parts, recorded), kept, &samples);
         let plain = groups(&[]);
         if random.random_ratio(1, 3) {
-            assert_eq!(groups(&sums), plain, "seed {seed}: recording rules change {expr}");
+            assert_eq!(groups(&sums), plain, "seed {seed}: recording rules change {marked}");
         }
         let ours = zeros(&plain);
-        let all = zeros(if is_grouped { &GROUPS } else { &[""] });
-        let filled = marked.replace('«', "(").replace('»', &format!(" or {all})"));
+        let filled = spelled_out.replace('«', "(").replace('»', &format!(" or {})", zeros(&kept.groups())));
         // A group that has no series at all need not be known.
-        let least = if is_grouped { &expr } else { &filled };
+        let least = if kept == Kept::Nothing { filled.clone() } else { unmarked(&spelled_out) };
         let queries =
             [format!("(({least}) unless {ours}) + {seed}"), format!("({ours} unless ({filled})) - {seed}")];
         let queries = queries.map(|expr| json!({ "expr": expr, "eval_time": "250s", "exp_samples": [] }));

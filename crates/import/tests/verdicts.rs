@@ -11,6 +11,13 @@ fn failures(alert: &Value, records: &[(Value, u32)], expected: Value) -> Vec<Str
     failures_in(&Fleet::default(), alert, records, expected)
 }
 
+/// The same where the lines of a log count as the metric `r`.
+#[track_caller]
+fn expect_of_log(expr: &str, records: &[(Value, u32)], expected: Value) {
+    let fleet = Fleet { log_metric: Some("r".into()), ..Fleet::default() };
+    assert_eq!(failures_in(&fleet, &alert(expr), records, expected), [""; 0], "{expr}");
+}
+
 fn failures_in(fleet: &Fleet, alert: &Value, records: &[(Value, u32)], mut expected: Value) -> Vec<String> {
     let file = json!({ "groups": [{ "name": "g", "rules": [alert] }] }).to_string();
     let import = safezone_import::prometheus(&file, fleet).unwrap();
@@ -134,11 +141,11 @@ fn a_log_in_which_every_request_fails_fires_although_it_has_no_successes() {
     let [bad, good] = ["5..", "2.."].map(|status| format!("sum(rate(r{{status=~'{status}'}}[1m]))"));
     for record in [json!({ "status": 500 }), json!({ "__name__": "r", "status": 500 })] {
         for expr in [format!("{bad} / {good} > 0.05"), format!("{bad} > 0.05 * {good}")] {
-            expect(&expr, &[(record.clone(), 5)], json!({ "status": "FIRING" }));
+            expect_of_log(&expr, &[(record.clone(), 5)], json!({ "status": "FIRING" }));
         }
     }
     let surge = format!("{bad} > 10 * {}", bad.replace(']', "] offset 1h"));
-    expect(&surge, &[(json!({ "status": 500 }), 5)], json!({ "status": "FIRING" }));
+    expect_of_log(&surge, &[(json!({ "status": 500 }), 5)], json!({ "status": "FIRING" }));
 }
 
 #[test]
@@ -228,14 +235,6 @@ fn a_quantile_beyond_the_highest_bound_is_not_under_it() {
     assert_eq!(failures, [""; 0]);
 }
 
-#[test]
-#[should_panic(expected = "for want of a past")]
-fn a_comparison_with_the_past_of_a_log_does_not_fire_before_there_is_one() {
-    let alert = alert("sum(rate(r[1m])) > 2 * sum(rate(r[1m] offset 5m))");
-    let failures = failures(&alert, &[(json!({}), 5)], json!({ "status": "FIRING" }));
-    assert!(!failures.is_empty(), "steady traffic pages for want of a past");
-}
-
 /// A disk does a read a second, each of 5 ms, so that its counter of time passes no whole unit.
 fn failures_of_a_disk(time: &str) -> Vec<String> {
     let alert = alert(&format!("sum(rate({time}[1m])) / sum(rate(reads[1m])) > 0.002"));
@@ -245,14 +244,24 @@ fn failures_of_a_disk(time: &str) -> Vec<String> {
 }
 
 #[test]
-fn a_counter_of_seconds_counts_with_its_fractions() {
-    assert_eq!(failures_of_a_disk("read_time_seconds_total"), [""; 0]);
+fn a_counter_counts_with_its_fractions_whatever_its_name() {
+    for name in ["read_time_seconds_total", "read_time_total"] {
+        assert_eq!(failures_of_a_disk(name), [""; 0]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "only whole units count")]
-fn a_counter_of_another_unit_counts_with_its_fractions() {
-    assert_eq!(failures_of_a_disk("read_time_total"), [""; 0], "only whole units count");
+fn a_counter_that_is_no_number_takes_away_the_value_of_its_own_group_alone() {
+    let of = |db, result| json!({ "__name__": "r", "db": db, "result": result });
+    let mut unknown = of("a", "ok");
+    unknown["__nan__"] = json!(1);
+    let records = [(unknown, 0), (of("a", "error"), 5), (of("b", "error"), 5), (of("b", "ok"), 5)];
+    let [errors, all] = ["{result='error'}", ""].map(|it| format!("sum by (db) (rate(r{it}[1m]))"));
+    for expr in [format!("{errors} / {all} > 0.1"), format!("{all} < 20"), format!("{all} > 1")] {
+        for (db, status) in [("a", "SAFE"), ("b", "FIRING")] {
+            expect(&expr, &records, json!({ "group": { "db": db }, "status": status }));
+        }
+    }
 }
 
 #[test]
@@ -261,7 +270,7 @@ fn the_lines_of_an_unrelated_log_dilute_no_ratio() {
     let records = [
         (json!({ "__name__": "r", "result": "error" }), 5),
         (of("r"), 4),
-        (json!({ "result": "ok" }), 1),
+        (json!({ "__name__": "r", "result": "ok" }), 1),
         (json!({ "status": 200 }), 490),
     ];
     assert_eq!(failures(&alert, &records, json!({ "status": "FIRING", "value": 0.5 })), [""; 0]);
@@ -270,7 +279,6 @@ fn the_lines_of_an_unrelated_log_dilute_no_ratio() {
 }
 
 #[test]
-#[should_panic(expected = "its lines count")]
 fn the_lines_of_an_unrelated_log_add_to_no_total() {
     let records = [(of("r"), 20), (json!({ "status": 200 }), 500)];
     let found = failures(&alert("sum(rate(r[1m])) > 100"), &records, json!({ "status": "SAFE" }));
@@ -294,35 +302,30 @@ fn the_lines_of_an_unrelated_log_dilute_no_share_beside_other_comparisons() {
 
 #[test]
 fn a_line_of_a_log_counts_for_one_comparison_although_it_lacks_the_label_of_another() {
-    let expr = "sum(rate(m{status=~'5..'}[1m])) > 1000 or sum(rate(m{error='timeout'}[1m])) > 10";
-    expect(expr, &[(json!({ "error": "timeout" }), 50)], json!({ "status": "FIRING" }));
+    let expr = "sum(rate(r{status=~'5..'}[1m])) > 1000 or sum(rate(r{error='timeout'}[1m])) > 10";
+    expect_of_log(expr, &[(json!({ "error": "timeout" }), 50)], json!({ "status": "FIRING" }));
     let expr =
-        "sum(rate(m{status=~'5..'}[1m])) / sum(rate(m[1m])) > 0.5 or sum(rate(m{error='timeout'}[1m])) > 10";
-    expect(expr, &[(json!({ "error": "timeout" }), 50)], json!({ "status": "FIRING" }));
-    let expr = "sum(rate(m[1m])) - sum(rate(m{cache='hit'}[1m])) > 10";
-    expect(expr, &[(json!({}), 50)], json!({ "status": "FIRING" }));
+        "sum(rate(r{status=~'5..'}[1m])) / sum(rate(r[1m])) > 0.5 or sum(rate(r{error='timeout'}[1m])) > 10";
+    expect_of_log(expr, &[(json!({ "error": "timeout" }), 50)], json!({ "status": "FIRING" }));
+    let expr = "sum(rate(r[1m])) - sum(rate(r{cache='hit'}[1m])) > 10";
+    expect_of_log(expr, &[(json!({}), 50)], json!({ "status": "FIRING" }));
 }
 
 #[test]
-#[should_panic(expected = "the other lines are left out")]
 fn a_share_counts_the_lines_of_its_log_that_lack_its_label() {
-    let alert = alert("sum(rate(m{cache='hit'}[1m])) / sum(rate(m[1m])) < 0.5");
-    let found =
-        failures(&alert, &[(json!({ "cache": "hit" }), 1), (json!({}), 9)], json!({ "status": "FIRING" }));
-    assert_eq!(found, [""; 0], "the other lines are left out");
+    let records = [(json!({ "cache": "hit" }), 1), (json!({}), 9)];
+    let expr = "sum(rate(r{cache='hit'}[1m])) / sum(rate(r[1m])) < 0.5";
+    expect_of_log(expr, &records, json!({ "status": "FIRING", "value": 0.1 }));
 }
 
-/// See journal/bugs/log-lines-dilute-an-imported-alert.md.
 #[test]
-#[should_panic(expected = "it is SAFE without the lines that lack the label")]
 fn a_least_count_has_the_lines_of_its_log_that_lack_the_label_of_a_share() {
-    let alert =
-        alert("sum(rate(m{error='timeout'}[1m])) / sum(rate(m[1m])) > 0.05 and sum(rate(m[1m])) > 200");
-    let is = |status, good| {
-        let records = [(json!({ "error": "timeout" }), 100), (good, 400)];
-        failures(&alert, &records, json!({ "status": status })).is_empty()
-    };
-    assert!(is("FIRING", json!({ "error": "none" })));
-    assert!(!is("SAFE", json!({})), "it is SAFE without the lines that lack the label");
-    assert!(is("FIRING", json!({})));
+    let expr = "sum(rate(r{error='timeout'}[1m])) / sum(rate(r[1m])) > 0.05 and sum(rate(r[1m])) > 200";
+    for good in [json!({ "error": "none" }), json!({})] {
+        expect_of_log(
+            expr,
+            &[(json!({ "error": "timeout" }), 100), (good, 400)],
+            json!({ "status": "FIRING" }),
+        );
+    }
 }

@@ -20,6 +20,7 @@ mod re2;
 mod rule;
 mod sections;
 mod selector;
+pub mod series;
 pub mod sums;
 mod syntax;
 pub mod table;

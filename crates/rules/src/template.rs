@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use regex::{Captures, Regex};
 
 use crate::error::Mistake;
+use crate::series::SeriesField;
 use crate::table_use::column_name;
 
 type Labels = BTreeMap<String, String>;
@@ -16,6 +17,8 @@ type Labels = BTreeMap<String, String>;
 /// A quoted text, a bracket or a pipe, a word, or a quote that is never closed.
 static TOKEN: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*"|`[^`]*`|[|()]|[^\s|()"`]+|["`]"#).expect("it is valid"));
+
+static ACTION: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"(?s)\{\{(.*?)\}\}").expect("it is valid"));
 
 /// A verb of `printf`, with its flags, width and precision.
 static VERB: LazyLock<Regex> =
@@ -34,6 +37,7 @@ enum Value {
 pub(crate) fn check(template: &str, label_names: &[String], has_table: bool) -> Result<(), Mistake> {
     let labels: Labels = label_names.iter().map(|name| (name.clone(), "0".into())).collect();
     let row: Labels = columns_in(template).map(|name| (name, "0".into())).collect();
+    let has_any_label = label_names.iter().any(|name| SeriesField::named(name).is_some());
     let mut end = 0;
     while let Some(start) = template[end..].find("{{").map(|at| end + at) {
         let Some((action, _)) = template[start + 2..].split_once("}}") else {
@@ -41,7 +45,7 @@ pub(crate) fn check(template: &str, label_names: &[String], has_table: bool) -> 
         };
         end = start + action.len() + 4;
         let mut named = tokens(action).filter_map(label_name);
-        if let Some(name) = named.find(|name| !labels.contains_key(*name)) {
+        if let Some(name) = named.find(|name| !has_any_label && !labels.contains_key(*name)) {
             return Err(Mistake::unknown(&(start..end), "label", name, labels.keys().map(String::as_str)));
         }
         if !has_table && tokens(action).any(|token| column(token).is_some()) {
@@ -72,6 +76,31 @@ fn column(operand: &str) -> Option<String> {
 pub(crate) fn columns_in(template: &str) -> impl Iterator<Item = String> {
     let actions = template.split("{{").skip(1).filter_map(|rest| Some(rest.split_once("}}")?.0));
     actions.flat_map(tokens).filter_map(column)
+}
+
+/// What is to stand for a label in a template.
+pub enum Label {
+    /// The label of this name.
+    Named(String),
+    /// This text.
+    Text(String),
+}
+
+/// The same template, with each label that it reads replaced.
+pub fn with_labels(template: &str, replace: impl Fn(&str) -> Label) -> String {
+    let in_token = |token: &Captures| match label_name(&token[0]).map(&replace) {
+        Some(Label::Named(name)) => format!("$labels.{name}"),
+        Some(Label::Text(text)) => format!("{text:?}").replace('}', "\\u007d"),
+        None => token[0].into(),
+    };
+    let in_action = |action: &Captures| match label_name(action[1].trim())
+        .filter(|it| tokens(it).count() == 1)
+        .map(&replace)
+    {
+        Some(Label::Text(text)) if !text.contains('{') => text,
+        _ => format!("{{{{{}}}}}", TOKEN.replace_all(&action[1], in_token)),
+    };
+    ACTION.replace_all(template, in_action).into()
 }
 
 /// Replaces each `{{ … }}` in a text. What an action gives is never read as a template again.

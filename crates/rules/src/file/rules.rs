@@ -405,11 +405,17 @@ pub(super) fn check_labels(source: &str, entry: &RuleEntry, rule: &Rule) -> Resu
 /// Labels or annotations, whose names Alertmanager must accept.
 fn label_set(written: &BTreeMap<Text, Text>) -> Result<BTreeMap<String, String>, Mistake> {
     let check = |(name, value): (&Text, &Text)| {
-        let text = name.get_ref();
+        let (text, alertname) = (name.get_ref(), value.get_ref());
         let legal = text.starts_with(|c: char| !c.is_ascii_digit())
             && text.chars().all(|c| c.is_ascii_alphanumeric() || c == '_');
         match text.as_str() {
-            "alertname" => Err(Mistake::new(&name.span(), "`alertname` is the rule's name", "remove it")),
+            "alertname"
+                if alertname.is_empty() || alertname.contains("{{") || alertname.starts_with("Safezone") =>
+            {
+                let message =
+                    "an `alertname` is a plain text, and those that begin with Safezone are the fleet's own";
+                Err(Mistake::new(&value.span(), message, "remove it, and pages get the rule's name"))
+            }
             _ if legal => Ok((text.clone(), value.get_ref().clone())),
             _ => {
                 let help = "use letters, digits and _, with no digit first";

@@ -21,7 +21,7 @@ enum System {
         /// A label that belongs to sites and not to their series, such as region. Give it once for each
         #[arg(long = "site-label", value_name = "NAME")]
         site_labels: Vec<String>,
-        /// The metric that a record with no __name__, as from a log, counts as [default: the one that the alerts use most]
+        /// The metric that a record with no __name__, as from a log, counts as. Without this, it counts for no imported rule
         #[arg(long, value_name = "NAME")]
         log_metric: Option<String>,
     },

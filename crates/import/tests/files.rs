@@ -1,6 +1,9 @@
+//! The rule files that the import writes.
+#![expect(clippy::unwrap_used, reason = "these are tests")]
+
 use std::collections::BTreeSet;
 
-use super::{Fleet, Import, prometheus};
+use safezone_import::{Fleet, Import, prometheus};
 
 const GUIDE: &str = include_str!("../../../docs/guides/promql.md");
 
@@ -34,18 +37,24 @@ fn every_shape_in_the_guide_is_translated() {
 #[test]
 fn comparisons_keep_their_meaning_at_the_limit() {
     for (expr, expected) in [
-        ("sum(increase(r[1m])) >= 10", "count(), above 9.5"),
-        ("sum(increase(r[1m])) <= 10.7", "count(), below 10.5"),
-        ("2 >= sum(rate(r[10s]))", "rate(), below 2.05"),
-        ("sum(rate(r[10s])) == 0", "rate(), below 0.05"),
-        ("sum(rate(r{a='b'}[1m])) / sum(rate(r[1m])) >= 0.5", "mean(a == 'b'), above 0.4999999995"),
+        ("sum(increase(h_count[1m])) >= 10", "count(), above 9.5"),
+        ("sum(increase(h_count[1m])) <= 10.7", "count(), below 10.5"),
+        ("2 >= sum(rate(h_count[10s]))", "rate(), below 2.05"),
+        ("sum(rate(h_count[10s])) == 0", "rate(), below 0.05"),
         (
-            "sum(rate(r[5m])) > 2 * sum(rate(r[5m] offset 1w))",
-            "min(rate() - (2 * rate() offset 7d), 0 + ((abs(sum(__line__) offset 7d + sum(__line__ * (__name__ == '(none)'))) - 0.5) * 1000000000000)), above 0.0",
+            "sum(rate(h_count{a='b'}[1m])) / sum(rate(h_count[1m])) >= 0.5",
+            "mean(a == 'b'), above 0.4999999995",
         ),
-        ("sum(rate(r[1m])) > 9 or sum(rate(r[1m])) < 1", "max(rate(), 9 - ((rate() - 1) * 9)), above 9.0"),
         (
-            "sum by (c) (rate(r[1m])) > 1 and sum by (c) (rate(r{a='b'}[1m])) > 5",
+            "sum(rate(h_count[5m])) > 2 * sum(rate(h_count[5m] offset 1w))",
+            "min(rate() - (2 * rate() offset 7d), 0 + ((abs(sum(__line__) offset 7d + sum(__line__ * (__name__ == '(none)'))) - 0.5) * 1e12)), above 0.0",
+        ),
+        (
+            "sum(rate(h_count[1m])) > 9 or sum(rate(h_count[1m])) < 1",
+            "max(rate(), 9 - ((rate() - 1) * 9)), above 9.0",
+        ),
+        (
+            "sum by (c) (rate(h_count[1m])) > 1 and sum by (c) (rate(h_count{a='b'}[1m])) > 5",
             "rate(a == 'b'), above 5.0, min_records 61",
         ),
     ] {
@@ -54,7 +63,7 @@ fn comparisons_keep_their_meaning_at_the_limit() {
 }
 
 #[test]
-fn histograms_and_several_metrics_are_translated() {
+fn histograms_are_translated() {
     for (expr, expected) in [
         ("sum(rate(h_sum[5m])) / sum(rate(h_count[5m])) > 0.2", "mean(__mean__ + __mean_rest__), above 0.2"),
         (
@@ -62,10 +71,8 @@ fn histograms_and_several_metrics_are_translated() {
             "mean(__bounds__ =~ '(.* )?0[.]5( .*)?|[(]none[)]' and le <= 0.5), below 0.99",
         ),
         (
-            "sum(rate(e[5m])) / sum(rate(r[5m])) > 0.1 and sum(rate(r[5m])) > 4",
-            "min(min(rate(__name__ == 'e') / (rate(__name__ in ['r', '(none)']) + 1e-20), \
-             0.1 + ((abs(sum(__line__ * (__name__ in ['r', '(none)'])) + sum(__line__ * (__names_all__ == '(none)'))) - 0.5) * 1000000000000)), \
-             rate(__name__ in ['r', '(none)']) * 0.1 / 4), above 0.1",
+            "sum(rate(h_bucket{le=~'1([.]0)?'}[5m])) / sum(rate(h_bucket{le='+Inf'}[5m])) < 0.99",
+            "mean(__bounds__ =~ '(.* )?1( .*)?|[(]none[)]' and le <= 1), below 0.99",
         ),
     ] {
         assert_eq!(translate(expr), expected, "{expr}");
@@ -76,12 +83,16 @@ fn histograms_and_several_metrics_are_translated() {
 fn what_has_no_counterpart_is_skipped_with_the_reason() {
     for (expr, reason) in [
         ("up == 0", "reads `up` as a gauge"),
-        ("rate(r[1m]) > 1", "for each series"),
+        ("sum(rate(h_bucket{le=~'1|2'}[1m])) > 1", "one bound"),
+        ("sum(rate(h_bucket{le=~'1.*'}[1m])) > 1", "one bound"),
+        ("sum(sum by (a) (rate(e[1m])) / sum by (a) (rate(r[1m]))) > 1", "over `a` that are not plain sums"),
+        ("count(rate(r[1m]) > 1) > 3", "`count` over series"),
+        ("sum by (a) (rate(e[1m])) > 1 and on () sum(rate(r[1m])) > 1", "only some of their labels"),
         ("absent(r)", "`absent` has no counterpart"),
         ("max(rate(r[1m])) > 1", "`max` over series"),
-        ("sum(irate(r[1m])) > 1", "is not the `rate` or `increase`"),
-        ("sum without (a) (rate(r[1m])) > 1", "`without`"),
-        ("sum by (a) (rate(r[1m])) / on () group_left sum(rate(r[1m])) > 1", "different labels"),
+        ("sum(irate(r[1m])) > 1", "`irate` has no counterpart"),
+        ("sum by (a) (rate(r[1m])) / on () group_left sum(rate(r[1m])) > 1", "only some of their labels"),
+        ("sum by (a) (rate(r[1m])) / sum(rate(r[1m])) > 1", "different labels"),
         ("sum(rate(r[1m])) > bool 1", "`bool`"),
         ("sum(rate(r[1m]))", "not compared"),
         ("sum(rate(r{region='eu'}[1m])) / sum(rate(r[1m])) > 1", "different sites"),
@@ -134,7 +145,7 @@ groups:
   rules:
   - { record: blocks, expr: "sum by (rule, rules) (rate(b[5m]))", labels: { team: waf, tier: "2" } }
   - alert: Blocks
-    expr: blocks > 2 * sum by (rule, rules) (rate(r[5m]))
+    expr: blocks > 2 * blocks offset 1h
     labels: { tier: "1" }
     annotations: { summary: "{{ $labels.rule }} of {{ $labels.rules }}", amount: "{{ $value }}" }
 "#,
@@ -163,7 +174,8 @@ fn further_alerts_change_neither_the_fields_nor_the_earlier_rules() {
     assert_eq!(file(&exprs[..1], None)["fields"], file(&exprs, None)["fields"]);
     assert_eq!(file(&exprs[..1], None)["rule"][0], file(&exprs[..3], None)["rule"][0]);
     assert_eq!(file(&exprs[..2], None)["rule"][1], file(&exprs, None)["rule"][1]);
-    assert_eq!(file(&exprs[..1], None)["rule"][0], file(&exprs, Some("e"))["rule"][0]);
+    assert_eq!(file(&exprs[..1], None)["rule"][0], file(&exprs, None)["rule"][0]);
+    assert_eq!(file(&exprs[..1], Some("e"))["rule"][0], file(&exprs, Some("e"))["rule"][0]);
 }
 
 #[test]
@@ -212,12 +224,54 @@ fn a_file_with_no_alerts_or_a_misspelt_setting_is_refused() {
     assert!(error("groups: [{ rules: [{ alert: A, expr: a, fro: 1m }] }]").contains("fro"));
 }
 
+/// The labels and annotations of each rule that one alert becomes, beside recording rules that differ in a label.
+fn words(alert: &str) -> Vec<String> {
+    let recording = |slo| {
+        format!("  - {{ record: errors, expr: 'sum by (host) (rate(r[5m]))', labels: {{ slo: {slo} }} }}\n")
+    };
+    let Import { text, notes, .. } =
+        import(&format!("groups:\n- name: g\n  rules:\n{}{}  - {alert}\n", recording("a"), recording("b")));
+    let file = text.unwrap_or_else(|| panic!("{notes:?}")).parse::<toml::Table>().unwrap();
+    let of_rule = |rule: &toml::Value| {
+        let parts =
+            ["by", "labels", "annotations"].into_iter().filter_map(|it| Some(rule.get(it)?.to_string()));
+        Vec::from_iter(parts).join(" ")
+    };
+    file["rule"].as_array().unwrap().iter().map(of_rule).collect()
+}
+
 #[test]
-#[should_panic(expected = "the earlier rule has changed")]
-fn alerts_on_a_new_commonest_metric_change_no_earlier_rule() {
-    let exprs = ["sum(rate(e[1m])) > 1", "sum(rate(r[1m])) > 1", "sum(rate(r[1m])) > 2"];
-    let [before, after] = [1, 3].map(|count| {
-        import(&alerts(exprs.into_iter().take(count))).text.unwrap().parse::<toml::Table>().unwrap()
-    });
-    assert_eq!(before["rule"][0], after["rule"][0], "the earlier rule has changed");
+fn each_recording_rule_that_an_alert_selects_gets_a_rule_with_the_alerts_name() {
+    assert_eq!(
+        words(
+            "{ alert: A, expr: errors > 1, annotations: { s: '{{ $labels.slo }} {{ $labels.slo | toUpper }}' } }"
+        ),
+        [
+            r#"["host"] { slo = "a" } { s = 'a {{ "a" | toUpper }}' }"#,
+            r#"["host"] { alertname = "A", slo = "b" } { s = 'b {{ "b" | toUpper }}' }"#
+        ]
+    );
+    assert_eq!(words("{ alert: A, expr: 'max without (slo) (errors{slo!=\"a\"} > 1)' }"), [r#"["host"]"#]);
+}
+
+#[test]
+fn templates_give_what_they_give_in_prometheus() {
+    let alert =
+        |rest: &str| words(&format!("{{ alert: A, expr: 'errors{{slo=\"a\"}} > 1', {rest} }}")).remove(0);
+    assert_eq!(alert("labels: { host: '{{$labels.host}}' }"), r#"["host"] { slo = "a" }"#);
+    assert_eq!(
+        alert("labels: { host: 'x{{ $labels.host }}' }"),
+        r#"["host"] { host = "x{{ $labels.group_host }}", slo = "a" }"#
+    );
+    assert_eq!(
+        alert("annotations: { s: '({{ $labels.instance }}) {{ $labels }}' }"),
+        r#"["host"] { slo = "a" } { s = "() map[host:{{ $labels.host }} slo:a]" }"#
+    );
+    let annotations = "annotations: { s: '{{ $labels.code }} {{ $labels.job }} {{ $labels.region }}' }";
+    assert_eq!(
+        words(&format!("{{ alert: A, expr: 'sum without (code) (rate(r[5m])) > 1', {annotations} }}")),
+        [
+            r#"["__series__without__code", "site.region"] { s = " {{ $labels.job }} {{ $labels.site_region }}" }"#
+        ]
+    );
 }
