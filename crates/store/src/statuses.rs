@@ -1,13 +1,17 @@
 //! The changes that are still in force. They are kept whatever their age.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use safezone_protocol::store::{Alerts, GroupMap, Inheritance};
-use safezone_protocol::{AlertId, Change, Epoch, Group, Incident, Status, Term};
+use safezone_protocol::{AlertId, Change, Cut, Epoch, Group, Incident, Status, Term};
 
 use crate::Published;
 use crate::json::GroupCounts;
 use crate::record::Epochs;
+
+/// A new leader is given stored cuts with about so many sites' inputs in all, which take 64 MiB.
+const INHERITED_INPUTS_MAX: usize = 1 << 21;
 
 /// The last change of each rule, and of each group that has more to say than its rule does. A clone is cheap however
 /// many groups there are.
@@ -38,6 +42,8 @@ struct OfRule {
 pub(crate) struct Lasting {
     statuses: Statuses,
     since: Term,
+    /// The cuts that have been read, by the first epoch of a run of changes. Thousands of keys may share one.
+    cuts: Mutex<BTreeMap<Epoch, Arc<Cut>>>,
 }
 
 impl Lasting {
@@ -55,6 +61,17 @@ impl Inheritance for Lasting {
                 .change()
                 .into_owned(),
         )
+    }
+
+    fn cut_of(&self, id: &AlertId) -> Option<Arc<Cut>> {
+        let last = self.statuses.of_group(&id.rule, &id.group).filter(|last| self.includes(last))?;
+        let (run, mut cuts) = (last.like(), self.cuts.lock().unwrap_or_else(PoisonError::into_inner));
+        if let Some(cut) = cuts.get(&run.epoch) {
+            return Some(cut.clone());
+        }
+        let inputs = last.inputs().ok().filter(|it| cuts.len() * it.len() < INHERITED_INPUTS_MAX)?;
+        let cut = Arc::new(Cut { inputs, ..Cut::clone(&run.status.decision()?.cut) });
+        Some(cuts.entry(run.epoch).or_insert(cut).clone())
     }
 
     fn last_certain(&self, rule: &str) -> Epoch {
@@ -106,7 +123,7 @@ impl Statuses {
     /// What a new leader need not restate. It judges the keys that have a state, so the change of any other would stand
     /// for ever. If there is one, this gives nothing.
     pub(crate) fn lasting(&self, since: Term, states: &Alerts) -> Option<Lasting> {
-        let lasting = Lasting { statuses: self.clone(), since };
+        let lasting = Lasting { statuses: self.clone(), since, cuts: Mutex::default() };
         let mut rules = self.rules.iter();
         rules
             .all(|(rule, it)| states.cover(rule, &it.groups, |last| lasting.includes(last)))

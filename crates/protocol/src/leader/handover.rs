@@ -66,6 +66,15 @@ impl Leader {
         }
     }
 
+    /// Spares the keys that fire a new cut, if the store is known to have lost none of their changes.
+    pub(super) fn inherit_evidence(&mut self, now: Now, stored: &Stored) {
+        let Some(changes) = &stored.inherited else { return };
+        let deciding = self.running.iter_mut().filter(|it| !it.rule.is_incoming);
+        for keyed in deciding.flat_map(|it| &mut it.monitored).filter_map(Monitored::keyed_mut) {
+            keyed.monitor.inherit(now, &stored.alerts, changes.clone());
+        }
+    }
+
     /// Serves no status of an earlier leader any more.
     pub(super) fn end_inherited_statuses(&mut self) {
         self.running.iter_mut().for_each(|running| running.handovers.inherited = None);

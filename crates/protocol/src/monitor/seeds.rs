@@ -1,10 +1,11 @@
 //! Taking over the stored alerts. After a storm they are too many for one step.
 
+use std::sync::Arc;
+
 use safezone_rules::{GroupKey, Rule};
 
-use super::KEY_COST;
-use super::{Monitor, Prover};
-use crate::store::{AlertState, Alerts, OfGroup, StateRow};
+use super::{KEY_COST, Monitor, Prover, Slot};
+use crate::store::{AlertState, Alerts, Inheritance, OfGroup, StateRow};
 use crate::{AlertId, Tick};
 
 /// The stored states that a monitor goes on from.
@@ -16,6 +17,8 @@ pub(super) struct Seeds {
     pub ended: Tick,
     /// See [`Monitor::doubt_waits`].
     pub are_waits_doubted: bool,
+    /// The keys' stored changes, if the store is known to have lost none.
+    pub changes: Option<Arc<dyn Inheritance>>,
 }
 
 impl<P: Prover + ?Sized> Monitor<P> {
@@ -35,16 +38,21 @@ impl<P: Prover + ?Sized> Monitor<P> {
             }
             *cost += 1;
             if self.subject.names.include(row) {
-                self.take_over(Some(key_of(&rule, row)), row.state(), seeds);
+                let slot = self.take_over(Some(key_of(&rule, row)), row.state(), seeds);
+                seeds
+                    .changes
+                    .iter()
+                    .for_each(|changes| self.take_evidence(slot, row, &**changes, seeds.ended));
                 *cost += KEY_COST;
             }
         }
         true
     }
 
-    fn take_over(&mut self, key: Option<GroupKey>, mut state: Option<AlertState>, seeds: &Seeds) {
+    fn take_over(&mut self, key: Option<GroupKey>, mut state: Option<AlertState>, seeds: &Seeds) -> Slot {
         state.iter_mut().zip(self.subject.waits_through).for_each(|(state, tick)| state.catch_up(tick));
-        let mut watch = self.keys.watch_key(self.prover.slot_for(key.as_ref()), key.as_ref(), state);
+        let slot = self.prover.slot_for(key.as_ref());
+        let mut watch = self.keys.watch_key(slot, key.as_ref(), state);
         // See the plan `retired-site-ends-an-incident-in-the-past`.
         if key.is_some() {
             let edited = if watch.alert.has_new_limits() { seeds.ended } else { self.subject.watched_since };
@@ -55,6 +63,21 @@ impl<P: Prover + ?Sized> Monitor<P> {
         watch.alert.resume_at(seeds.ended, self.subject.cadence.is_slow);
         if seeds.are_waits_doubted {
             watch.alert.doubt_waits(self.subject.cadence.is_slow);
+        }
+        slot
+    }
+
+    /// Gives a key that fires the cut that it was stored with, so that floors can keep it firing. That cut must be over the
+    /// rule's present sites, and from no later than the first round.
+    fn take_evidence(&mut self, slot: Slot, row: &StateRow, changes: &dyn Inheritance, ended: Tick) {
+        if row.incident().is_none() {
+            return;
+        }
+        let (id, first_round) = (row.id(), self.subject.cadence.judged_at(ended));
+        let fits = |cut: &Arc<crate::Cut>| (self.subject.watched_since..=first_round).contains(&cut.tick);
+        if let Some((change, cut)) = changes.change_of(&id).zip(changes.cut_of(&id).filter(fits)) {
+            let rule = self.keys.rules.of(slot).clone();
+            self.keys.watch(slot, None).inherit(&rule, &change, cut, first_round);
         }
     }
 }

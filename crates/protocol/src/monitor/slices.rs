@@ -3,6 +3,7 @@
 //! It is one long step that is interrupted: it goes by the sites as they were at its start, and takes no other round.
 //! The summary and its validity stay as they were until the last key is done.
 
+use std::sync::Arc;
 use std::vec;
 
 use safezone_rules::table::Limits;
@@ -13,7 +14,7 @@ use super::seeds::Seeds;
 use super::statuses::Publishing;
 use super::watch::Basis;
 use super::{Changes, Monitor, Prover, Scope};
-use crate::store::Alerts;
+use crate::store::{Alerts, Inheritance};
 use crate::{AlertId, Now};
 
 /// However much other monitors have done in a step, each may do this part of a slice.
@@ -76,11 +77,25 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Takes over the first of its alerts, and asks the sites. A new leader starts all of its monitors in one step.
     pub(super) fn start(&mut self, now: Now, saved: &Alerts, scope: &Scope) {
         let next = AlertId::of_rule(&self.rule().name);
-        let mut seeds = Seeds { next, ended: now.tick() - 1, are_waits_doubted: false };
+        let mut seeds = Seeds { next, ended: now.tick() - 1, are_waits_doubted: false, changes: None };
         let is_done = self.seed(saved, &mut seeds, &mut 0, self.least_room());
         self.restart(now, scope);
         if !is_done {
             self.interrupt(Work { seeds: Some((saved.clone(), seeds)), ..Work::default() }, scope);
+        }
+    }
+
+    /// Goes through the stored alerts from the first again, now that their changes are known to be in force. Call it before
+    /// the first step.
+    pub fn inherit(&mut self, now: Now, saved: &Alerts, changes: Arc<dyn Inheritance>) {
+        let next = AlertId::of_rule(&self.rule().name);
+        if let Some((_, seeds)) = self.seeds_mut() {
+            (seeds.next, seeds.changes) = (next, Some(changes));
+        } else {
+            // They are few, since the first slice had them all.
+            let mut seeds =
+                Seeds { next, ended: now.tick() - 1, are_waits_doubted: false, changes: Some(changes) };
+            self.seed(saved, &mut seeds, &mut 0, usize::MAX);
         }
     }
 

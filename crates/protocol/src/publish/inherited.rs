@@ -3,6 +3,7 @@
 //! A new leader judges every key that has a state. What it finds for most of them is what the store already says, and
 //! storing that again would cost each takeover one change for every key that fires.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::status::Verdict;
@@ -11,16 +12,25 @@ use crate::{AlertId, Status};
 
 /// The stored changes of the keys that this leader has yet to judge.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Inherited(Option<(Arc<dyn Inheritance>, Alerts)>);
+pub(super) struct Inherited {
+    unjudged: Option<(Arc<dyn Inheritance>, Alerts)>,
+    /// The rules that it has stated. It has judged all their keys, some with no verdict, so any that follows is news.
+    stated: BTreeSet<String>,
+}
 
 impl Inherited {
     pub fn new(stored: &Stored) -> Self {
-        Self(stored.inherited.clone().map(|changes| (changes, stored.alerts.clone())))
+        let unjudged = stored.inherited.clone().map(|changes| (changes, stored.alerts.clone()));
+        Self { unjudged, stated: BTreeSet::new() }
     }
 
     /// Takes an alert's verdict. True if it is the first, and clients have already been told the same.
     pub fn confirms(&mut self, id: &AlertId, verdict: &Verdict) -> bool {
-        let Some((changes, unjudged)) = &mut self.0 else { return false };
+        self.stated.extend(id.group.is_empty().then(|| id.rule.clone()));
+        let Some((changes, unjudged)) = self.unjudged.as_mut().filter(|_| !self.stated.contains(&id.rule))
+        else {
+            return false;
+        };
         let stored = unjudged.remove(&id.rule, &id.group).then(|| changes.change_of(id)).flatten();
         stored.is_some_and(|stored| {
             (stored.incident, &stored.holders) == (verdict.incident, &verdict.holders)

@@ -5,6 +5,7 @@ use safezone_protocol::{Caveat, Group, LogId};
 use safezone_store::json::State;
 
 use crate::floods::{ERRORS, junk};
+use crate::mass_changes::set_errors;
 use crate::stage::{KEYED_CONFIG, Stage};
 
 const SLOW: &str = "for = '10s'\n";
@@ -223,4 +224,84 @@ fn an_edit_ends_the_inherited_statuses() {
     );
     stage.run(100);
     assert_eq!(inherited_ms(&answers(&mut stage, 4_000)), 0);
+}
+
+/// So many customers have been firing for a while, beside 3,000 that are calm. The standbys have their mirrors.
+fn with_firing_keys(options: &str, keys: usize, lacks_a_site: bool) -> Stage {
+    let mut stage = Stage::keyed(3, &format!("{ERRORS}{options}"));
+    stage.keeps_marks = true;
+    stage.cut_off.extend((0..3).map(|id| (2, id)).filter(|_| lacks_a_site));
+    (0..9_000).for_each(|nth| stage.set(nth % 3, &junk(nth / 3, 0), [100, 0]));
+    set_errors(&mut stage, keys, 100);
+    stage.run_to(ROUND + 9.0 + 1.0);
+    stage
+}
+
+/// Lets the first standby take over, and gives the statements that it has decoded by the time that it serves the rule.
+fn statements_of_a_takeover(stage: &mut Stage) -> usize {
+    kill_the_leader(stage);
+    stage.bulk_delay_ms = 0;
+    stage.run(500);
+    assert!((0..300).any(|_| (stage.run(10), matches!(answer(stage, "acme"), Some((_, false)))).1));
+    stage.coordinator(1).0.work().statements
+}
+
+#[test]
+fn the_statements_that_a_new_leader_decodes_do_not_grow_with_the_keys_that_fire() {
+    for (options, lacks_a_site) in
+        [("", false), (SLOW, false), ("keep_firing_for = '5s'", false), (SLOW, true)]
+    {
+        let statements = [1_500, 6_000].map(|keys| {
+            let mut stage = with_firing_keys(options, keys, lacks_a_site);
+            let (before, statements) = (stage.changes.len(), statements_of_a_takeover(&mut stage));
+            assert!(stage.changes[before..].iter().all(|change| change.group.is_empty()));
+            let across = stage.read(|leased| Some(leased.rules().next()?.groups_across().len()));
+            assert_eq!(across, Some(keys));
+            statements
+        });
+        assert!(statements[1] <= statements[0].max(100), "{statements:?} statements under {options:?}");
+    }
+}
+
+#[test]
+fn a_key_that_has_recovered_by_the_takeover_does_not_go_on_firing_on_its_stored_cut() {
+    let mut stage = with_firing_keys("", 1_500, false);
+    (0..3).for_each(|site| stage.set(site, "c7", [200, 0]));
+    statements_of_a_takeover(&mut stage);
+    stage.run(1_500);
+    let states = ["c7", "c8"].map(|customer| answer(&stage, customer).unwrap().0);
+    assert_eq!(states, [State::Safe, State::Firing], "c7 has recovered");
+}
+
+#[test]
+fn a_key_that_fires_on_its_stored_cut_is_in_doubt_while_a_site_is_missing() {
+    let mut stage = with_firing_keys("", 1_500, false);
+    stage.cut_off.extend([(2, 1), (2, 2)]);
+    statements_of_a_takeover(&mut stage);
+    let last = stage.changes.iter().rfind(|change| !change.group.is_empty()).unwrap();
+    assert_eq!(answer(&stage, "c7"), Some((State::Uncertain, false)));
+    assert!(last.status.decision().is_some_and(|found| found.across && found.cut.inputs.len() >= 2));
+}
+
+#[test]
+fn the_keys_that_fire_are_cut_again_if_the_store_may_have_lost_a_change() {
+    let mut stage = with_firing_keys("", 1_500, false);
+    stage.let_the_store_elect();
+    let before = stage.changes.len();
+    statements_of_a_takeover(&mut stage);
+    assert!(stage.changes.len() > before + 1_500, "the keys are not restated");
+}
+
+#[test]
+fn the_value_of_a_key_that_fires_is_restated_within_a_minute_through_takeovers_in_a_row() {
+    let mut stage = with_firing_keys("", 1_500, false);
+    (0..3).for_each(|site| stage.set(site, "c7", [200, 180]));
+    let group = Group([("customer".into(), "c7".into())].into());
+    let value = |stage: &Stage| stage.read(|leased| leased.rules().next()?.look_up(&group)?.value);
+    for _ in 0..3 {
+        kill_the_leader(&mut stage);
+        stage.bulk_delay_ms = 0;
+        stage.run(20_000);
+    }
+    assert_eq!(value(&stage), Some(0.9));
 }
