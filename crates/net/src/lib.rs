@@ -20,4 +20,4 @@ pub use process::{
     parse_label, share_fleet_time, shutdown_signal,
 };
 pub use security::{NodeClient, Permit, Scope, Security, SecurityArgs, Token, trusting, trusting_also};
-pub use steady::Slew;
+pub use steady::{Slew, processor_time};

@@ -90,6 +90,11 @@ pub(crate) fn now() -> Duration {
     Duration::from_micros(LATEST_US.fetch_max(steady_us, Ordering::Relaxed).max(steady_us).unsigned_abs())
 }
 
+/// For how long this process's threads have run, added up.
+pub fn processor_time() -> Duration {
+    Duration::from_micros(read_us(ClockId::ProcessCPUTime).unsigned_abs())
+}
+
 fn read_us(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
     time.tv_sec * 1_000_000 + time.tv_nsec / 1000

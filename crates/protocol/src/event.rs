@@ -89,6 +89,8 @@ pub enum Departure {
     NoMajority,
     #[error("a standby can reach receivers of pages that this coordinator cannot")]
     CannotPage,
+    #[error("this coordinator gets too little processor time to serve every rule")]
+    Starved,
 }
 
 /// What has come of a new leader's streams, counted.

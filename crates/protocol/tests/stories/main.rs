@@ -44,6 +44,7 @@ mod scopes;
 mod shorter_beat;
 mod slices;
 mod stage;
+mod starvation;
 mod storms;
 mod switches;
 mod takeovers;

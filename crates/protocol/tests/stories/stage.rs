@@ -576,6 +576,16 @@ impl Stage {
         (&mut self.coordinators[0], now)
     }
 
+    /// Tells a coordinator that it has wanted a processor for a whole step, and got so much of one.
+    pub fn note_processor_time(&mut self, id: usize, percent: u64) {
+        let time = safezone_protocol::coordinator::ProcessorTime {
+            wanted_us: 1_000 * STEP_MS,
+            got_us: 10 * STEP_MS * percent,
+        };
+        let now = self.now().on_a_right_clock();
+        self.coordinators[id].note_processor_time(now, time);
+    }
+
     /// Tells a coordinator that another could page where it cannot.
     pub fn give_way(&mut self, id: usize) {
         let now = self.now().on_a_right_clock();
