@@ -151,6 +151,18 @@ impl SealedTick {
         self.gaps.iter().flat_map(of_rule).flatten().collect()
     }
 
+    /// Adds some gaps to those of each rule, in the rules' order.
+    pub fn add_gaps(&mut self, more: impl IntoIterator<Item = Vec<crate::Gap>>) {
+        for (index, more) in more.into_iter().enumerate().filter(|(_, more)| !more.is_empty()) {
+            let place = self.gaps.binary_search_by_key(&index, |(rule, _)| *rule).unwrap_or_else(|place| {
+                self.gaps.insert(place, (index, Gaps::default()));
+                place
+            });
+            self.gaps[place].1.extend(more);
+            self.gaps[place].1.shorten();
+        }
+    }
+
     /// How many such rules there are.
     pub fn incomplete_rules(&self) -> usize {
         self.gaps.iter().filter(|(_, gaps)| gaps.has_unseen()).count()

@@ -195,6 +195,26 @@ pub struct SiteView {
 }
 
 impl SiteView {
+    /// That of a site of which nothing has been heard.
+    pub fn unheard(site: SiteId) -> Self {
+        Self {
+            site,
+            present: false,
+            duplicate: false,
+            fault: None,
+            lost_through: None,
+            is_mostly_late: false,
+            silent_ms: None,
+            lag_ms: None,
+            via: None,
+            log: None,
+            position: 0,
+            records: 0,
+            records_per_s: 0.0,
+            input: None,
+        }
+    }
+
     /// What is wrong with its input, if that keeps every rule that it counts for from being SAFE.
     pub fn input_fault(&self) -> Option<Reason> {
         let incomplete = self.fault.clone().map(|caveat| Reason::Incomplete(self.site, caveat));

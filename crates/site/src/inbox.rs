@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::keys::{FlawCounts, Key, Receipt};
 use crate::lock;
+use crate::sources::Delivery;
 use crate::window::Pane;
 
 /// A batch that is ready for the log.
@@ -31,6 +32,8 @@ pub struct Submission {
     pub flaws: FlawCounts,
     pub columns: Vec<u8>,
     pub pane: Pane,
+    /// What the sources are told once it is durable.
+    pub delivery: Delivery,
     /// See [`RuleSet::excess_weight`].
     pub excess_weight: u64,
     pub reply: oneshot::Sender<Outcome>,

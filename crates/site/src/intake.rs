@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use safezone_protocol::{Caveat, Gap, Gaps, InputHealth, RecentInput, SealedTick, TICK_MS, Tick};
-use safezone_rules::{Rule, RuleSet};
+use safezone_protocol::{Caveat, Gap, Gaps, InputHealth, Now, Part, RecentInput, SealedTick, TICK_MS, Tick};
+use safezone_rules::Rule;
 
 use crate::metrics::Metrics;
 use crate::rejections::{Counts, Rejections};
-use crate::sources::{Notice, Sources};
+use crate::sources::Sources;
 
 /// The counters are noted this often.
 const READING_MS: u64 = 1_000;
@@ -15,7 +15,7 @@ const READING_MS: u64 = 1_000;
 /// Refusals that last no longer than this leave no gap once a batch is taken, since shippers send theirs again.
 const BRIEF_MS: u64 = 1_000;
 /// A site that has sealed nothing for longer was paused, or its disk was.
-const PAUSE_MS: u64 = 1_000;
+const PAUSE_MS: u64 = 2_000;
 
 /// Follows the site's counters and its refusals, and marks each sealed tick with what they show.
 #[derive(Debug, Default)]
@@ -33,16 +33,12 @@ pub struct Intake {
     /// For how long the site had been refusing them at the last sealed tick, if it still was.
     refused_ms: Option<u64>,
     blocked: bool,
-    /// The stretches in which every batch was refused, apart from brief ones, and those that a source has missed.
+    /// The stretches in which every batch was refused, apart from brief ones.
     pub gaps: Gaps,
-    /// The stretches in which a source was away that has since sent its backlog. Each rule lacks the part that was too old for it.
-    pub absences: Gaps,
     pub sources: Sources,
     /// When a tick was last sealed, on the steady clock.
     marked_ms: Option<u64>,
     pub rejections: Rejections,
-    /// The last gap that a shipper has reported. It counts as growing for a lease, so that somebody hears of it.
-    shippers_gap: Option<Gap>,
     /// The counters of [`RecentInput`] as they stood within its span, oldest first, and as they stood before that.
     readings: VecDeque<(u64, Counts)>,
     old_counts: Counts,
@@ -90,34 +86,9 @@ impl Intake {
             Some(Refusals { batches, earlier_ms, first_ms, last_ms: now_ms, reason: reason.to_owned() });
     }
 
-    /// A shipper lacks records of these ticks.
-    pub fn note_shippers_gap(&mut self, from: Tick, through: Tick) {
-        let gap = Gap { cause: Caveat::SourceDown, from, through, is_growing: false, ..Gap::WHOLE };
-        if self.shippers_gap.replace(gap.clone()).is_none() {
-            tracing::warn!(from_tick = %from, "a shipper has lost records or cannot read them; its log says why");
-        }
-        self.gaps.add(gap);
-    }
-
-    /// Notes a source that has sent all that it had.
-    pub fn hear_caught_up(&mut self, tick: Tick, notice: Notice, rules: &RuleSet) {
-        let oldest = tick - counted_age_ticks(rules, rules.shortest_window_ticks());
-        let missed = self.sources.hear_caught_up(tick, notice, oldest);
-        self.absences.extend(missed.map(|gap| Gap { through: tick, ..gap }));
-    }
-
-    /// What the backlogs have left for a rule with this [`max_age_ticks`](Rule::max_age_ticks).
-    fn left_by_backlogs(&self, rules: &RuleSet, max_age_ticks: u64) -> impl Iterator<Item = Gap> {
-        let age_ticks = counted_age_ticks(rules, max_age_ticks);
-        let too_old = move |away: &Gap| Gap { through: away.through - age_ticks, ..away.clone() };
-        self.absences.iter().map(too_old).filter(|gap| gap.from < gap.through)
-    }
-
     /// Moves every tick that was noted by a guess of the time.
     pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
         self.gaps = self.gaps.iter().map(|gap| gap.moved(&moved)).collect();
-        self.absences = self.absences.iter().map(|gap| gap.moved(&moved)).collect();
-        self.shippers_gap = self.shippers_gap.as_ref().map(|gap| gap.moved(&moved));
         self.rejections.remembered.move_ticks(&moved);
         self.sources.move_ticks(moved);
     }
@@ -127,52 +98,43 @@ impl Intake {
         self.refusals.as_ref().filter(|_| self.blocked).map(|refusals| &*refusals.reason)
     }
 
-    /// Fills in a tick's input health, and adds the refusals to every rule's gaps.
-    pub fn mark(&mut self, now_ms: u64, metrics: &Metrics, sealed: &mut SealedTick) {
-        sealed.input = self.update(now_ms, metrics, sealed.rules.lease_ms());
-        self.gaps.extend(self.rejections.update(sealed.tick, counts(metrics), &mut sealed.input.recent));
-        let still_ms = self.marked_ms.replace(now_ms).map_or(0, |ms| now_ms.saturating_sub(ms));
+    /// Fills in a tick's input health, and adds the refusals and the sources' holes to every rule's gaps.
+    pub fn mark(&mut self, now: Now, metrics: &Metrics, sealed: &mut SealedTick) {
+        sealed.input = self.update(now.steady_ms, metrics, sealed.rules.lease_ms());
+        self.rejections.update(sealed.tick, counts(metrics), &mut sealed.input.recent);
+        let still_ms = self.marked_ms.replace(now.steady_ms).map_or(0, |ms| now.steady_ms.saturating_sub(ms));
         if still_ms > PAUSE_MS {
-            self.sources.note_pause(still_ms / TICK_MS);
+            self.sources.note_downtime(now.tick() - still_ms / TICK_MS, now.tick());
         }
-        self.add_gaps(now_ms, sealed);
+        // The sources weigh late records, so the window's own count of them is left out.
+        sealed.gaps.iter_mut().for_each(|(_, gaps)| gaps.retain(|gap| gap.cause != Caveat::LateRecords));
+        sealed.gaps.retain(|(_, gaps)| !gaps.is_empty());
+        self.sources.mark(sealed);
+        self.add_refusals(now.steady_ms, sealed);
     }
 
     /// A gap begins with the first refusal, and grows once input is blocked.
-    fn add_gaps(&mut self, now_ms: u64, sealed: &mut SealedTick) {
-        let (tick, rules) = (sealed.tick, &sealed.rules);
+    fn add_refusals(&mut self, now_ms: u64, sealed: &mut SealedTick) {
+        let (tick, rules) = (sealed.tick, sealed.rules.clone());
         let current = self.refusals.as_ref().zip(self.refused_ms).map(|(refusals, refused_ms)| {
             let through = tick - now_ms.saturating_sub(refusals.last_ms) / TICK_MS;
-            Gap {
-                cause: Caveat::InputBlocked,
-                from: through - refused_ms / TICK_MS,
-                through,
-                is_growing: false,
-                ..Gap::WHOLE
-            }
+            Gap { cause: Caveat::InputBlocked, from: through - refused_ms / TICK_MS, through, ..Gap::WHOLE }
         });
         self.gaps.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
-        self.absences.retain(|gap| tick.since(gap.through) < rules.longest_window_ticks());
         self.gaps.extend(current.clone().filter(|_| self.refused_ms > Some(BRIEF_MS)));
-        let mut lasting = self.sources.gaps(tick);
-        lasting.extend(self.rejections.gap());
-        lasting.extend(current.map(|gap| Gap { through: tick, is_growing: self.blocked, ..gap }));
-        self.shippers_gap.take_if(|gap| tick > gap.through + rules.lease_ms() / TICK_MS);
-        lasting.extend(self.shippers_gap.clone().map(|gap| Gap { is_growing: true, ..gap }));
-        if lasting.is_empty() && self.gaps.is_empty() && self.absences.is_empty() {
+        let current = current.map(|gap| Gap { through: tick, is_growing: self.blocked, ..gap });
+        if current.is_none() && self.gaps.is_empty() {
             return;
         }
-        let of_rule = |(index, rule): (usize, &Rule)| {
-            let mut gaps = Gaps::of_rule(&sealed.gaps, index).clone();
-            gaps.extend(
-                self.gaps.iter().chain(lasting.iter()).filter(|gap| gap.concerns(rule, tick)).cloned(),
-            );
-            let left = self.left_by_backlogs(rules, rule.max_age_ticks());
-            gaps.extend(left.filter(|gap| gap.concerns(rule, tick)));
-            gaps.shorten();
-            (!gaps.is_empty()).then_some((index, gaps))
-        };
-        sealed.gaps = rules.rules().iter().enumerate().filter_map(of_rule).collect();
+        sealed.add_gaps(rules.rules().iter().map(|rule: &Rule| {
+            // What a named source could not deliver is a hole of its own, until it has sent that again.
+            let part = Part::of(self.sources.nameless_share(&rules, rule));
+            let sized = |gap: &Gap| {
+                if gap.cause == Caveat::InputBlocked { Gap { part, ..gap.clone() } } else { gap.clone() }
+            };
+            let gaps = self.gaps.iter().chain(&current).filter(|gap| gap.concerns(rule, tick)).map(sized);
+            gaps.filter(|gap| gap.is_growing || gap.part > Part::of(0.0)).collect()
+        }));
     }
 
     fn update(&mut self, now_ms: u64, metrics: &Metrics, lease_ms: u64) -> InputHealth {
@@ -232,11 +194,6 @@ impl Intake {
             std::array::from_fn(|nth| counts[nth] - self.old_counts[nth]);
         RecentInput { accepted, rejected, late, unreadable }
     }
-}
-
-/// The greatest age at which a record whose age is checked counts for a rule with this [`Rule::max_age_ticks`].
-fn counted_age_ticks(rules: &RuleSet, max_age_ticks: u64) -> u64 {
-    rules.max_age_ms().map_or(max_age_ticks.max(rules.lease_ms() / TICK_MS), |ms| ms / TICK_MS)
 }
 
 fn counts(metrics: &Metrics) -> Counts {

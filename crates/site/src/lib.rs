@@ -37,7 +37,7 @@ pub mod sequencer;
 mod shared;
 mod shippers;
 mod silent_keys;
-mod sources;
+pub mod sources;
 mod state;
 mod threads;
 mod uplink;

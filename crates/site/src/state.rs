@@ -89,8 +89,8 @@ pub struct State {
     /// The stretches in which it did so, and which may still be in a window.
     #[serde(default)]
     pub refused_gaps: Gaps,
-    /// The stretches in which a source was away that has since sent its backlog.
-    #[serde(default)]
+    /// The stretches in which a source was away that has since sent its backlog, as an earlier release saved them.
+    #[serde(default, skip_serializing_if = "Gaps::is_empty")]
     pub absences: Gaps,
     /// The records that it had lately rejected.
     #[serde(default)]
@@ -120,7 +120,6 @@ impl State {
         let places = self.removed.iter_mut().chain(&mut self.lost).map(|it| &mut it.tick);
         starts.chain(places).chain(&mut self.edits).for_each(|tick| *tick = moved(*tick));
         self.refused_gaps = self.refused_gaps.iter().map(|gap| gap.moved(&moved)).collect();
-        self.absences = self.absences.iter().map(|gap| gap.moved(&moved)).collect();
         self.rejections.move_ticks(&moved);
         self.excess.move_ticks(moved);
     }

@@ -6,10 +6,10 @@ use std::thread;
 use std::time::Duration;
 
 use safezone_net::link::{Dialer, Membership};
-use safezone_protocol::message::lookup::Question;
+use safezone_protocol::message::lookup::{Answer, Found, Lookup, Question};
 use safezone_protocol::message::{FromSite, Order, ToSite};
 use safezone_protocol::site::{Output, Site};
-use safezone_protocol::{Caveat, CoordinatorId, Edition, Now, SealedTick, Workers};
+use safezone_protocol::{Caveat, CoordinatorId, Edition, Now, SealedTick, Workers, source_lists};
 use safezone_rules::RuleSet;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -116,6 +116,15 @@ async fn keep_link(id: CoordinatorId, mut dialer: Dialer, events: mpsc::Sender<(
     }
 }
 
+/// Answers the leader's question about the sources, unless that is meant for another disk.
+fn list_sources(shared: &Shared, now: Now, lookup: &Lookup) -> Option<Found> {
+    let Question::Explain(question) = &lookup.question else { return None };
+    let log = lock(&shared.sealed).as_ref()?.log;
+    let question = source_lists::unpack::<source_lists::Question>(question).filter(|it| it.log == log)?;
+    let answer = lock(&shared.intake).sources.answer(now.tick(), question);
+    Some(Found { id: lookup.id, answer: Answer::Explain(source_lists::pack(&answer)) })
+}
+
 impl Uplink {
     /// Does all that is due, and says how long nothing will be; or nothing, if the sequencer has been replaced.
     fn turn(&mut self, event: Option<(CoordinatorId, Event)>) -> Option<Duration> {
@@ -155,7 +164,7 @@ impl Uplink {
         if let Some(fault) = &*lock(&self.shared.fault) {
             intake.note_refusal(now.steady_ms, metrics, fault);
         }
-        intake.mark(now.steady_ms, metrics, &mut sealed);
+        intake.mark(now, metrics, &mut sealed);
         drop(intake);
         metrics.sealed_tick.set(gauge_value(sealed.tick.0));
         metrics.seal_delay_seconds.observe(now.unix_ms.saturating_sub(sealed.tick.end_ms()) as f64 / 1000.0);
@@ -184,7 +193,12 @@ impl Uplink {
                         .ask(|requests| requests.lost_through = requests.lost_through.max(lost_through));
                 }
                 if let ToSite::Lookup(lookup) = &message {
-                    if let (Question::Explain(question), Some(link)) = (&lookup.question, &*outbox) {
+                    if lookup.id == source_lists::LOOKUP_ID {
+                        let found = list_sources(&self.shared, now, lookup);
+                        outbox.take_if(|link| {
+                            found.is_some_and(|it| link.try_send(FromSite::Found(it)).is_err())
+                        });
+                    } else if let (Question::Explain(question), Some(link)) = (&lookup.question, &*outbox) {
                         self.explainer.ask(lookup.id, question.clone(), link);
                     } else {
                         outbox.take_if(|link| {

@@ -22,6 +22,7 @@ use crate::inbox::{Inquiry, Outcome, Refusal, Submission};
 use crate::keys::{FlawCounts, Key, Receipt};
 use crate::lock;
 use crate::log::columns;
+use crate::sources::{Claim, Delivery, Lines};
 use crate::window::Pane;
 
 /// How often a body is read afresh because the rules changed under it.
@@ -95,6 +96,8 @@ struct Upload<'a> {
     digest: Option<u64>,
     first_attempt_age_ms: Option<u64>,
     dating: Dating,
+    claim: Option<Claim>,
+    gap_ms: Option<u64>,
     weight_field: Option<String>,
     body: body::Held<'a>,
     room: Arc<OwnedSemaphorePermit>,
@@ -154,8 +157,9 @@ enum KeySource {
     )
 )]
 pub(super) async fn records(State(api): State<Arc<Api>>, request: Request) -> Result<Json<Answer>, ApiError> {
+    let uri = request.uri().clone();
     let taken = api.take(request, Format::of_records).await;
-    taken.map(|(_, answer)| Json(answer)).map_err(|error| api.count(error))
+    taken.map(|(_, answer)| Json(answer)).map_err(|error| api.count(&uri, error))
 }
 
 /// Takes OpenTelemetry log records (OTLP/HTTP), and answers once they are durable.
@@ -173,10 +177,11 @@ pub(super) async fn logs(
     State(api): State<Arc<Api>>,
     request: Request,
 ) -> Result<impl IntoResponse, ApiError> {
+    let uri = request.uri().clone();
     let (format, answer) = api.take(request, Format::of_otlp).await.map_err(|error| match error.status {
         // OTLP's clients drop a batch on any 5xx but 502 to 504.
-        StatusCode::INSUFFICIENT_STORAGE => api.count(ApiError::unavailable(error.message)),
-        _ => api.count(error),
+        StatusCode::INSUFFICIENT_STORAGE => api.count(&uri, ApiError::unavailable(error.message)),
+        _ => api.count(&uri, error),
     })?;
     let (rejected, late) = (answer.rejected as usize, answer.late as usize);
     let flaws = Flaws { rejected, late, unreadable: answer.unreadable as usize, problems: answer.errors };
@@ -225,16 +230,19 @@ impl Api {
         }
         let digest = retries::digest(&head.headers)?;
         let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
-        let source = self.source_of(&head.uri)?;
-        let longest_interval_ms = source.as_ref().map(|source| source.longest_interval_ms);
-        let counts_lines = source.as_ref().is_some_and(|source| source.counts_lines);
+        let claim = self.claim_of(&head.uri, true)?;
+        let wishes = claim.as_ref().map(|_| self.wishes());
+        let longest_interval_ms = wishes.map(|it| it.longest_interval_ms);
+        let counts_lines = wishes.is_some_and(|it| it.counts_lines);
         let upload = Upload {
             format,
             encoding,
             key,
             digest,
             first_attempt_age_ms,
-            dating: Dating::new(source.as_ref().map(|source| source.end_unix_ms()), check_age, self.now()),
+            dating: Dating::new(claim.as_ref().map(Claim::end_unix_ms), check_age, self.now()),
+            claim,
+            gap_ms,
             weight_field,
             log_format,
             body,
@@ -248,11 +256,6 @@ impl Api {
             };
             match outcome.await.map_err(|_| ApiError::unavailable("the site is stopping"))? {
                 Ok((log, receipt)) => {
-                    source.into_iter().for_each(|source| self.hear(source));
-                    if let Some(gap_ms) = gap_ms {
-                        let tick = self.now().tick();
-                        lock(&self.shared.intake).note_shippers_gap(tick - gap_ms / TICK_MS, tick);
-                    }
                     return Ok((
                         format,
                         Answer { longest_interval_ms, counts_lines, ..Answer::new(log, receipt, problems) },
@@ -307,8 +310,11 @@ impl Api {
             DecodeError::NoRoom => self.unread(Unread::NoRoom),
             error => undecodable(error),
         })?;
+        let (records, offered) = (decoded.batch.records as u64, weight_of(&decoded.batch));
         let time_steady_ms =
             upload.dating.apply(&mut decoded, &rules, now, safezone_net::machine_now().wall_ms);
+        // A source's backlog that no window needs any more is no sign of trouble.
+        let is_bygone = upload.claim.is_some() && time_steady_ms.is_none();
         if lock(&self.shared.core).would_stamp_too_late() {
             decoded.drop_all_as_late();
         }
@@ -319,6 +325,17 @@ impl Api {
             pane.ok_or_else(|| undecodable(DecodeError::TooLarge { limit, unit: "bytes of sums by key" }))?;
         let (accepted, columns) = (count(batch.records), columns::pack(&batch));
         let (input, excess_weight) = (count(batch.input()), rules.excess_weight(&batch));
+        // A line that cannot be read has no weight, so it stands for as many records as the others do.
+        let rejected = flaws.rejected as u64 * (offered / records.max(1)).max(1);
+        let taken = weight_of(&batch);
+        let lines = Lines::new(&rules, taken, pane.counted(&rules)).with_flaws(rejected, offered - taken);
+        let delivery = Delivery {
+            claim: upload.claim.clone(),
+            lines: Some(lines).filter(|_| !is_bygone),
+            has_batch: true,
+            age_ticks: 0,
+            lost_ticks: upload.gap_ms.map(|ms| ms / TICK_MS),
+        };
         drop((batch, charge));
         // A compressed body can be smaller than its columns and sums.
         let (bytes, limit) = (columns.len() + pane.keyed_bytes(), self.room.most_for_one());
@@ -344,6 +361,7 @@ impl Api {
             flaws: FlawCounts { rejected: count(rejected), late: count(late), unreadable: count(unreadable) },
             columns,
             pane: pane.with_late(count(late)),
+            delivery,
             excess_weight,
             reply,
             _room: Box::new((Arc::clone(&upload.room), more_room)),
@@ -387,13 +405,13 @@ impl Api {
         ApiError::new(status, reason)
     }
 
-    fn count(&self, error: ApiError) -> ApiError {
+    fn count(&self, uri: &axum::http::Uri, error: ApiError) -> ApiError {
         let metrics = &self.shared.metrics;
         // A shipper drops such a body. Its records cannot be counted, so it stands for as many as a usual batch has.
         if is_for_good(&error) {
-            metrics
-                .records_rejected
-                .inc_by((metrics.records_accepted.get() / metrics.batches.get().max(1)).max(1));
+            let usual = (metrics.records_accepted.get() / metrics.batches.get().max(1)).max(1);
+            metrics.records_rejected.inc_by(usual);
+            self.note_refused_body(uri, usual);
         }
         metrics.refusals.get_or_create(&[("code", error.status.as_u16())]).inc();
         error
@@ -415,6 +433,15 @@ fn is_for_good(error: &ApiError) -> bool {
         error.status,
         StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE | StatusCode::UNSUPPORTED_MEDIA_TYPE
     )
+}
+
+/// How many records a batch stands for.
+fn weight_of(batch: &safezone_rules::Batch) -> u64 {
+    if batch.weights.is_empty() {
+        batch.records as u64
+    } else {
+        batch.weights.iter().copied().map(u64::from).sum()
+    }
 }
 
 fn count(items: usize) -> u32 {

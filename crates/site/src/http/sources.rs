@@ -8,34 +8,43 @@ use axum::extract::{Query, State};
 use axum::http::{StatusCode, Uri};
 use safezone_net::http::ApiError;
 use safezone_protocol::TICK_MS;
+use safezone_protocol::source_lists::MAX_SOURCES;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Api;
 use crate::lock;
-use crate::sources::{self, MAX_NAME_BYTES, Notice};
+use crate::sources::{self, Claim, Delivery, Lines, Notice};
 
-/// The sources that the site waits for, by name. Its rules are not SAFE while one is `down`.
+/// The sources that the site waits for, by name. One that lags is `down`.
 #[utoipa::path(get, path = "/v1/sources", operation_id = "list_sources",
     responses((status = 200, body = BTreeMap<String, sources::State>)),
 )]
 pub(super) async fn list(State(api): State<Arc<Api>>) -> Json<BTreeMap<String, sources::State>> {
     let tick = api.now().tick();
-    let sources = &mut lock(&api.shared.intake).sources;
-    // Silence is otherwise noticed only as ticks are sealed, which a stalled disk holds up.
-    sources.gaps(tick);
-    Json(sources.states())
+    Json(lock(&api.shared.intake).sources.states(tick))
 }
 
-/// Says how a source is, with no batch. It is for a shipper that keeps its input while it is away, so its return leaves a gap only where that is too old.
-#[utoipa::path(put, path = "/v1/sources", operation_id = "hear_source", params(Notice),
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Loss {
+    /// The source has lost records of the last so many milliseconds.
+    gap_ms: Option<u64>,
+}
+
+/// Covers an interval in which a source has no records to send. With no `from_age_ms`, it covers all the time since the last.
+#[utoipa::path(put, path = "/v1/sources", operation_id = "hear_source", params(Notice, Loss),
     responses((status = 204, description = "It is waited for")),
 )]
 pub(super) async fn heartbeat(State(api): State<Arc<Api>>, uri: Uri) -> Result<StatusCode, ApiError> {
-    let source = api.source_of(&uri)?.ok_or_else(|| ApiError::bad_request("name it with ?source=NAME"))?;
+    let claim =
+        api.claim_of(&uri, false)?.ok_or_else(|| ApiError::bad_request("name it with ?source=NAME"))?;
+    let Loss { gap_ms } =
+        Query::try_from_uri(&uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
+    let delivery =
+        Delivery { claim: Some(claim), lost_ticks: gap_ms.map(|ms| ms / TICK_MS), ..Delivery::default() };
     let tick = api.now().tick();
-    let decoders = api.decoders();
-    lock(&api.shared.intake).hear_caught_up(tick, source.notice, &decoders.rules);
+    lock(&api.shared.intake).sources.hear(tick, delivery);
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -58,73 +67,47 @@ pub(super) async fn retire(State(api): State<Arc<Api>>, uri: Uri) -> Result<Stat
     let tick = api.now().tick();
     let intake = &mut *lock(&api.shared.intake);
     let listed = shipper.map_or(Some(source.clone()), |shipper| intake.sources.listed_as(&source, &shipper));
-    let is_known = listed.is_some_and(|name| intake.sources.retire(tick, &name, &mut intake.gaps));
+    let is_known = listed.is_some_and(|name| intake.sources.retire(tick, &name));
     let unknown =
         || ApiError::not_found(format!("no source is named {source:?}; GET /v1/sources lists them"));
     is_known.then_some(StatusCode::NO_CONTENT).ok_or_else(unknown)
 }
 
-#[derive(Deserialize)]
-struct End {
-    #[serde(default)]
-    to_age_ms: u64,
-}
-
-pub struct Source {
-    notice: Notice,
-    age_ms: Option<u64>,
-    end_unix_ms: u64,
-    /// Whether its records stand for too long a time to count in one tick of the shortest window.
-    is_backlog: bool,
-    /// How often it should send, at the least.
+/// What the site asks of its sources.
+#[derive(Clone, Copy)]
+pub(super) struct Wishes {
+    /// The longest interval at which a source should send. With a longer one, steady input would not look steady.
     pub longest_interval_ms: u32,
-    /// Whether any rule does.
+    /// Whether a rule adds up `__line__`, and so has a use for records of the weight 0.
     pub counts_lines: bool,
 }
 
-impl Source {
-    /// The end of the interval that it covers, in the fleet's time.
-    pub fn end_unix_ms(&self) -> u64 {
-        self.end_unix_ms
-    }
-}
-
 impl Api {
-    pub(super) fn source_of(&self, uri: &Uri) -> Result<Option<Source>, ApiError> {
-        if !form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes())
-            .any(|(name, _)| name == "source")
-        {
-            return Ok(None);
+    pub(super) fn wishes(&self) -> Wishes {
+        let rules = &self.decoders().rules;
+        Wishes {
+            longest_interval_ms: sources::longest_interval_ms(rules.shortest_window_ticks() * TICK_MS),
+            counts_lines: rules.rules().iter().any(|rule| rule.counts_lines()),
         }
-        let notice =
-            Query::<Notice>::try_from_uri(uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
-        let End { to_age_ms } =
-            Query::try_from_uri(uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
-        if notice.source.len() > MAX_NAME_BYTES {
-            return Err(ApiError::bad_request(format!("a source's name has at most {MAX_NAME_BYTES} bytes")));
-        }
-        if !lock(&self.shared.intake).sources.admits(&notice.source) {
-            return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, "the site has too many sources"));
-        }
-        // As for late records, a shipper may have either this machine's clock or the fleet's time.
-        let age_ms = notice.age_ms(self.now().unix_ms.min(safezone_net::now().unix_ms));
-        let shortest_ms = self.decoders().rules.shortest_window_ticks() * TICK_MS;
-        let is_backlog = notice.least_window_ms(age_ms) > shortest_ms;
-        Ok(Some(Source {
-            age_ms,
-            end_unix_ms: self.now().unix_ms.saturating_sub(to_age_ms),
-            notice,
-            is_backlog,
-            longest_interval_ms: sources::longest_interval_ms(shortest_ms),
-            counts_lines: self.decoders().rules.rules().iter().any(|rule| rule.counts_lines()),
-        }))
     }
 
-    /// Its batch is durable.
-    pub(super) fn hear(&self, Source { notice, age_ms, is_backlog, .. }: Source) {
-        let tick = self.now().tick();
-        let mut intake = lock(&self.shared.intake);
-        let missed = intake.sources.hear(tick, notice, age_ms, is_backlog);
-        intake.gaps.extend(missed);
+    /// What a request says that it covers, if it names a source.
+    pub(super) fn claim_of(&self, uri: &Uri, has_batch: bool) -> Result<Option<Claim>, ApiError> {
+        let Some(notice) = Notice::parse(uri.query().unwrap_or_default()).map_err(ApiError::bad_request)?
+        else {
+            return Ok(None);
+        };
+        let (now, wall_ms) = (self.now(), safezone_net::now().unix_ms);
+        let claim = lock(&self.shared.intake).sources.read(notice, now, wall_ms, has_batch);
+        let full = format!("this site has {MAX_SOURCES} sources; retire those that are gone");
+        claim.map(Some).ok_or_else(|| ApiError::new(StatusCode::TOO_MANY_REQUESTS, full))
+    }
+
+    /// A whole body is of no use, and stands for so many records. A named source's interval then stays uncovered, which says more.
+    pub(super) fn note_refused_body(&self, uri: &Uri, records: u64) {
+        if !matches!(Notice::parse(uri.query().unwrap_or_default()), Ok(Some(_))) {
+            let (tick, lines) = (self.now().tick(), Some(Lines::default().with_flaws(records, 0)));
+            lock(&self.shared.intake).sources.hear(tick, Delivery { lines, ..Delivery::default() });
+        }
     }
 }

@@ -210,6 +210,11 @@ impl Sequencer {
         self.open
     }
 
+    /// The tick of the last batch.
+    pub fn last_stamp(&self) -> Option<Tick> {
+        self.stamped
+    }
+
     /// The last position that has been given out.
     pub fn position(&self) -> u64 {
         self.position

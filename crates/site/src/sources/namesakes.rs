@@ -1,235 +1,142 @@
-//! Shippers that give the same name, as those of cloned servers do. Each has an entry of its own: `NAME`, `NAME #2` and so on.
+//! Which source a request is of, when several processes give one name.
 //!
-//! One that starts cannot be told from one that has rebooted, so it takes over an entry. If the shipper that held that
-//! entry lives, it is heard again. It then takes one that has been silent since, or else a new one. So there are as many
-//! entries as there have been shippers at one time.
+//! Each process gets an entry of its own: `NAME`, `NAME #2` and so on. Two that are heard at the same time stay two sources. One
+//! that began after another's last word is that one's successor, so they become one source, with a hole if they left one.
 
-use safezone_protocol::{TICK_MS, Tick};
-use xxhash_rust::xxh3::xxh3_64;
+use std::cmp::Reverse;
+use std::ops::Bound;
 
-use super::{Notice, Source, Sources, State};
+use safezone_protocol::Tick;
 
-/// For so long after an entry is taken over, another shipper's request may be one that was sent before that.
-const REORDER_TICKS: u64 = 1_000 / TICK_MS;
+use super::source::{GRACE_TICKS, Holder, Origin, Source};
+use super::{Claim, Sources};
 
-/// The shipper that an entry stands for. The entry's `reads` have its id too, which is all that a restart keeps.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Holder {
-    /// A hash of [`Notice::shipper`].
-    pub id: u64,
-    heard: Tick,
-    /// When it took the entry over as it started.
-    took_over: Option<Tick>,
+/// `NAME`, of `NAME #2`.
+fn given_name(listed: &str) -> Option<&str> {
+    listed.rsplit_once(" #").filter(|(_, number)| number.parse::<u32>().is_ok()).map(|(name, _)| name)
 }
-
-type Entry<'a> = (&'a String, &'a Source);
 
 impl Sources {
-    /// The name of the entry that a notice is for, and who holds that from now on.
-    pub(super) fn entry_for(&self, tick: Tick, notice: &Notice) -> (String, Option<Holder>) {
-        let name = &notice.source;
-        let Some(shipper) = &notice.shipper else { return (name.clone(), None) };
-        let id = xxh3_64(shipper.as_bytes());
-        let holder = |took_over| Some(Holder { id, heard: tick, took_over });
-        if let Some((name, own)) = self.held(name, id) {
-            return (name.clone(), holder(own.holder.and_then(|it| it.took_over)));
+    /// The entries that are listed under a name, with or without a number.
+    fn namesakes(&self, name: &str) -> impl Iterator<Item = (&String, &Source)> {
+        let prefix = format!("{name} #");
+        let numbered = self.by_name.range::<str, _>((Bound::Excluded(prefix.as_str()), Bound::Unbounded));
+        let numbered = numbered.take_while(move |(listed, _)| listed.starts_with(&prefix));
+        let numbered =
+            numbered.filter(move |(listed, _)| given_name(listed).map(str::len) == Some(name.len()));
+        self.by_name.get_key_value(name).into_iter().chain(numbered)
+    }
+
+    /// The entry of a process, and the name that it is listed under.
+    pub(super) fn held_by(&self, name: &str, shipper: Option<&str>) -> Option<(&String, &Source)> {
+        self.namesakes(name).find(|(_, source)| source.is_held_by(name, shipper))
+    }
+
+    fn free_name(&self, name: &str) -> String {
+        let mut names =
+            [name.to_owned()].into_iter().chain((2..=u32::MAX).map(|number| format!("{name} #{number}")));
+        names.find(|it| !self.by_name.contains_key(it)).expect("there are more numbers than sources")
+    }
+
+    /// The name under which a request's process is listed. One that is new gets an entry.
+    pub(super) fn enter(&mut self, claim: &Claim) -> String {
+        if let Some((listed, _)) = self.held_by(&claim.name, claim.shipper.as_deref()) {
+            return listed.clone();
         }
-        if notice.reads.is_some() {
-            let stalest = self.namesakes(name).min_by_key(freshness).map_or(name, |(name, _)| name);
-            return (stalest.clone(), holder(Some(tick)));
+        let former = claim.replaces.iter().filter(|it| **it != claim.name).flat_map(|it| self.namesakes(it));
+        if let Some(former) = former.min_by_key(|(_, it)| it.heard).map(|(listed, _)| listed.clone()) {
+            let renamed = self.free_name(&claim.name);
+            tracing::info!(source = renamed, former, "a source has been renamed");
+            self.by_name.remove(&former).map(|source| self.by_name.insert(renamed, source));
         }
-        if let Some((name, _)) = self.unclaimed(name) {
-            return (name.clone(), holder(None));
-        }
-        let takeovers = self.namesakes(name).filter_map(|entry| Some((entry.1.holder?.took_over?, entry)));
-        if let Some((then, (taken_name, taken))) = takeovers.max_by_key(|(then, _)| *then) {
-            if then.0.abs_diff(tick.0) <= REORDER_TICKS {
-                return (taken_name.clone(), taken.holder);
+        let holder = Holder {
+            name: claim.name.clone(),
+            shipper: claim.shipper.clone(),
+            began: claim.sent,
+            transit: None,
+            unsaved_through: Tick(0),
+        };
+        let source = Source {
+            holder: Some(holder),
+            origin: Some(Origin { sent: claim.sent, from: claim.from }),
+            state: super::State::Up,
+            every_ticks: claim.every_ticks,
+            heard: claim.sent,
+            listed: safezone_protocol::source_lists::SourceState::Up,
+            ..Source::unheard(self.new_id(), claim.from.unwrap_or(claim.to()))
+        };
+        let listed = self.free_name(&claim.name);
+        self.by_name.insert(listed.clone(), source);
+        self.note_news();
+        listed
+    }
+
+    /// The other entries that may be of the same source.
+    fn siblings<'a>(&'a self, listed: &'a str) -> impl Iterator<Item = (&'a String, &'a Source)> {
+        let names = [Some(listed), given_name(listed)].into_iter().flatten();
+        names.flat_map(|name| self.namesakes(name)).filter(move |(name, _)| *name != listed)
+    }
+
+    /// Joins each silent source with its successor, if it has one.
+    pub(super) fn find_successors(&mut self, tick: Tick) {
+        let silent = self
+            .by_name
+            .iter()
+            .filter(|(name, it)| it.is_silent(tick) && self.siblings(name).next().is_some());
+        // A process that has just ended is likelier to be the one that restarted than one that has long been dead.
+        let mut silent = Vec::from_iter(silent.map(|(name, it)| (Reverse(it.heard), name.clone())));
+        silent.sort_unstable();
+        for (_, name) in silent {
+            let Some(former) = self.by_name.get(&name).filter(|it| it.is_silent(tick)) else { continue };
+            let later = || {
+                self.siblings(&name).filter(|(_, next)| !next.is_silent(tick) || next.heard > former.heard)
+            };
+            if let Some((next, _)) = later().find(|(_, next)| is_successor(former, next)) {
+                self.join(&name, &next.clone());
+            } else if let Some((live, _)) = later().find(|(_, live)| is_straggler(former, live)) {
+                self.absorb(&live.clone(), &name);
             }
-            let silent = self.namesakes(name).filter(|(_, it)| it.holder.is_some_and(|it| it.heard < then));
-            if let Some((name, _)) = silent.min_by_key(freshness) {
-                return (name.clone(), holder(None));
-            }
         }
-        let mut names = [name.clone()].into_iter().chain((2_usize..).map(|nth| format!("{name} #{nth}")));
-        let free = names.find(|it| !self.by_name.contains_key(it)).filter(|it| self.admits(it));
-        (free.unwrap_or_else(|| name.clone()), holder(None))
     }
 
-    /// The name under which a shipper is listed, if it is.
-    pub fn listed_as(&self, name: &str, shipper: &str) -> Option<String> {
-        let own = self.held(name, xxh3_64(shipper.as_bytes())).or_else(|| self.unclaimed(name));
-        own.map(|(name, _)| name.clone())
+    /// The former entry stays, with its name and its weights, and goes on as the next one does.
+    fn join(&mut self, former_name: &str, next_name: &str) {
+        let Some(next) = self.absorb(former_name, next_name) else { return };
+        let Some(former) = self.by_name.remove(former_name) else { return };
+        // The earlier process did not say which metrics it read, so it may have read these all along.
+        if former.metrics.is_empty() {
+            self.metrics.extend(next.metrics.iter().map(|metric| (metric.clone(), Tick(0))));
+        }
+        let weights = match former.weights {
+            Some(weights) if weights.has_records() => Some(weights),
+            weights => next.weights.clone().or(weights),
+        };
+        let Source { id, covered, origin, shares, listed, .. } = former;
+        self.by_name
+            .insert(former_name.to_owned(), Source { id, covered, origin, shares, listed, weights, ..next });
     }
 
-    fn held(&self, name: &str, id: u64) -> Option<Entry<'_>> {
-        self.namesakes(name)
-            .find(|(_, it)| it.holder.map_or(it.reads.contains(&id), |holder| holder.id == id))
-    }
-
-    /// The entry that a running shipper most likely had before the site restarted.
-    fn unclaimed(&self, name: &str) -> Option<Entry<'_>> {
-        self.namesakes(name).filter(|(_, it)| it.holder.is_none()).max_by_key(freshness)
-    }
-
-    fn namesakes<'a>(&'a self, name: &str) -> impl Iterator<Item = Entry<'a>> + use<'a> {
-        let (numbered, start) = (format!("{name} #")..format!("{name} $"), name.len() + " #".len());
-        let others = self.by_name.range(numbered).filter(move |(it, _)| it[start..].parse::<usize>().is_ok());
-        self.by_name.get_key_value(name).into_iter().chain(others)
+    /// Removes one entry, and gives another all that it has covered, and its holes.
+    fn absorb(&mut self, kept: &str, dropped: &str) -> Option<Source> {
+        let dropped = self.by_name.remove(dropped)?;
+        let kept = self.by_name.get_mut(kept)?;
+        let from = dropped.origin.and_then(|it| it.from).unwrap_or(kept.covered);
+        super::cover(&mut self.holes, kept, from, dropped.covered);
+        self.holes.iter_mut().filter(|hole| hole.source == dropped.id).for_each(|hole| hole.source = kept.id);
+        self.pending.iter_mut().filter(|it| it.source == dropped.id).for_each(|it| it.source = kept.id);
+        self.note_news();
+        Some(dropped)
     }
 }
 
-/// One that was stopped in good order is the likeliest to be starting again.
-fn freshness((_, source): &Entry) -> (bool, bool, Tick) {
-    (source.state != State::Stopping, source.state == State::Up, source.covered)
+fn is_successor(former: &Source, next: &Source) -> bool {
+    next.origin.is_some_and(|origin| former.holder.is_none() || former.heard <= origin.sent + GRACE_TICKS)
 }
 
-#[cfg(test)]
-mod tests {
-    use safezone_protocol::Gaps;
-
-    use super::super::FILE;
-    use super::*;
-
-    fn say(sources: &mut Sources, tick: u64, shipper: &str, is_starting: bool) {
-        sources.hear(Tick(tick), notice(shipper, is_starting), None, false);
-    }
-
-    fn notice(shipper: &str, is_starting: bool) -> Notice {
-        Notice {
-            source: "a".into(),
-            every_ms: 1_000,
-            state: State::Up,
-            age_ms: None,
-            since_ms: None,
-            reads: is_starting.then(|| shipper.into()),
-            shipper: Some(shipper.into()),
-        }
-    }
-
-    /// Has these shippers go on for ten seconds, and gives how many entries are then up, and how many are not.
-    fn run(sources: &mut Sources, from: u64, shippers: &[&str]) -> (usize, usize) {
-        for tick in (from..from + 100).step_by(10) {
-            shippers.iter().for_each(|shipper| say(sources, tick, shipper, false));
-            sources.gaps(Tick(tick));
-        }
-        let up = sources.states().into_values().filter(|it| *it == State::Up).count();
-        assert_eq!(sources.gaps(Tick(from + 100)).iter().next().is_none(), up == sources.by_name.len());
-        (up, sources.by_name.len() - up)
-    }
-
-    fn three_clones() -> Sources {
-        let mut sources = Sources::default();
-        ["x", "y", "z"].into_iter().for_each(|shipper| say(&mut sources, 100, shipper, true));
-        assert_eq!(run(&mut sources, 110, &["x", "y", "z"]), (3, 0));
-        sources
-    }
-
-    #[test]
-    fn two_shippers_of_one_name_are_each_waited_for() {
-        for living in [["x", "y"], ["x", "z"], ["y", "z"]] {
-            assert_eq!(run(&mut three_clones(), 210, &living), (2, 1));
-        }
-    }
-
-    #[test]
-    fn a_namesake_that_reboots_takes_its_own_place() {
-        let mut sources = three_clones();
-        run(&mut sources, 210, &["x", "z"]);
-        say(&mut sources, 310, "rebooted", true);
-        assert_eq!(run(&mut sources, 310, &["x", "z", "rebooted"]), (3, 0));
-    }
-
-    #[test]
-    fn a_request_that_its_successors_has_overtaken_makes_no_namesake() {
-        let mut sources = Sources::default();
-        say(&mut sources, 100, "x", true);
-        say(&mut sources, 500, "rebooted", true);
-        say(&mut sources, 501, "x", false);
-        assert_eq!(run(&mut sources, 510, &["rebooted"]), (1, 0));
-    }
-
-    #[test]
-    fn a_restarted_site_waits_for_as_many_namesakes() {
-        let (mut sources, data) = (three_clones(), tempfile::tempdir().unwrap());
-        run(&mut sources, 210, &["x", "y"]);
-        std::fs::write(data.path().join(FILE), sources.take_news().unwrap()).unwrap();
-        assert_eq!(run(&mut Sources::load(data.path(), Tick(310)), 320, &["y", "x"]), (2, 1));
-        assert_eq!(run(&mut Sources::load(data.path(), Tick(310)), 320, &["y"]), (1, 2));
-    }
-
-    #[test]
-    fn a_namesake_that_reboots_while_another_is_away_leaves_no_entry_behind() {
-        let mut sources = three_clones();
-        run(&mut sources, 210, &["x", "z"]);
-        say(&mut sources, 310, "x has rebooted", true);
-        assert_eq!(run(&mut sources, 310, &["x has rebooted", "z"]), (2, 1));
-        assert_eq!(run(&mut sources, 410, &["x has rebooted", "y", "z"]), (3, 0));
-    }
-
-    #[test]
-    fn a_namesake_whose_reboot_its_site_had_not_saved_keeps_the_entry_that_is_left() {
-        let (mut sources, data) = (three_clones(), tempfile::tempdir().unwrap());
-        for tick in [210, 410] {
-            std::fs::write(data.path().join(FILE), sources.take_news().unwrap()).unwrap();
-            sources = Sources::load(data.path(), Tick(tick));
-            assert_eq!(sources.held("a", xxh3_64(b"x has rebooted")).is_some(), tick == 410);
-            assert_eq!(run(&mut sources, tick, &["y", "z", "x has rebooted"]), (3, 0));
-        }
-    }
-
-    #[test]
-    fn a_namesake_that_was_stopped_and_has_rebooted_does_not_stand_for_a_dead_one() {
-        let mut sources = three_clones();
-        run(&mut sources, 210, &["y", "z"]);
-        sources.hear(Tick(310), Notice { state: State::Stopping, ..notice("y", false) }, None, false);
-        say(&mut sources, 315, "y has rebooted", true);
-        assert!(sources.gaps(Tick(316)).is_growing());
-    }
-
-    #[test]
-    fn namesakes_that_are_renamed_leave_no_entry_behind() {
-        let mut sources = three_clones();
-        for shipper in ["y", "x", "z"] {
-            sources.hear(Tick(210), Notice { source: shipper.into(), ..notice(shipper, true) }, None, false);
-        }
-        assert_eq!(Vec::from_iter(sources.states().into_keys()), ["x", "y", "z"]);
-    }
-
-    #[test]
-    fn a_namesake_that_restarts_with_its_site_does_not_stand_for_a_dead_one() {
-        let (mut sources, data) = (three_clones(), tempfile::tempdir().unwrap());
-        run(&mut sources, 210, &["y", "z"]);
-        std::fs::write(data.path().join(FILE), sources.take_news().unwrap()).unwrap();
-        let mut sources = Sources::load(data.path(), Tick(310));
-        say(&mut sources, 315, "y", true);
-        assert!(sources.gaps(Tick(316)).is_growing());
-    }
-
-    #[test]
-    #[should_panic(expected = "an old entry is left")]
-    fn cloned_scrapers_that_get_another_metric_leave_no_entry_behind() {
-        let mut sources = Sources::default();
-        for (name, start) in [("old", 100), ("new", 300)] {
-            for (tick, shipper) in (start..start + 100).step_by(5).zip(["x", "y"].into_iter().cycle()) {
-                let reads = (tick < start + 10).then(|| "metric".into());
-                sources.hear(
-                    Tick(tick),
-                    Notice { source: name.into(), reads, ..notice(shipper, false) },
-                    None,
-                    false,
-                );
-            }
-        }
-        assert_eq!(sources.states().len(), 2, "an old entry is left");
-    }
-
-    #[test]
-    fn a_namesake_retires_only_itself() {
-        let mut sources = three_clones();
-        let name = sources.listed_as("a", "x").unwrap();
-        assert!(sources.retire(Tick(210), &name, &mut Gaps::default()));
-        assert_eq!(sources.listed_as("a", "x"), None);
-        assert_eq!(run(&mut sources, 210, &["y", "z"]), (2, 0));
-    }
+/// The last request of a dead process may reach a site that was paused only after its successor's first.
+fn is_straggler(dead: &Source, live: &Source) -> bool {
+    let both = dead.origin.zip(live.holder.as_ref());
+    both.is_some_and(|(origin, holder)| {
+        holder.began <= origin.sent + GRACE_TICKS && dead.heard <= holder.began + GRACE_TICKS
+    })
 }

@@ -7,6 +7,7 @@ mod restamp;
 mod rewind;
 mod room;
 mod seed;
+mod sources;
 #[cfg(test)]
 mod tests;
 
@@ -80,7 +81,7 @@ impl Writer {
             self.commit_all(requests.batches);
             requests.inquiries.into_iter().for_each(|inquiry| self.answer(inquiry));
             if requests.stop {
-                self.save_sources();
+                self.save_sources(true);
                 self.save_limits();
                 self.save_last_checkpoint();
                 return Ok(self.save_position()?);
@@ -140,7 +141,7 @@ impl Writer {
     /// since their answer is that other's.
     fn commit(&mut self, batches: Vec<Submission>) -> Vec<Submission> {
         let (mut fresh, mut repeats, mut seen) = (Vec::new(), Vec::new(), HashSet::new());
-        for batch in batches {
+        for mut batch in batches {
             match batch.key {
                 None => fresh.push(batch),
                 Some(key) if seen.contains(&key.stream()) => repeats.push(batch),
@@ -148,6 +149,7 @@ impl Writer {
                     let known = self.keys.look_up(key, batch.digest);
                     let is_new = known == Seen::Unknown;
                     if let Some(outcome) = self.settled(known) {
+                        outcome.iter().for_each(|(_, receipt)| self.deliver_again(receipt.tick, &mut batch));
                         batch.answer(outcome);
                     } else if is_new && self.may_have_taken(&batch) {
                         batch.answer(Err(Refusal::Forgotten));
@@ -227,7 +229,7 @@ impl Writer {
 
     fn acknowledge(&mut self, ack: Ack, batches: Vec<Submission>) {
         let metrics = &self.shared.metrics;
-        for (batch, position) in batches.into_iter().zip(ack.span.first..) {
+        for (mut batch, position) in batches.into_iter().zip(ack.span.first..) {
             let receipt = Receipt {
                 accepted: batch.accepted,
                 flaws: batch.flaws,
@@ -239,6 +241,7 @@ impl Writer {
                 self.keys.insert(key, receipt);
                 self.keys.shippers.note(key, receipt, batch.digest);
             }
+            self.deliver(ack.tick, &mut batch);
             metrics.batches.inc();
             metrics.records_accepted.inc_by(batch.input.into());
             metrics.records_rejected.inc_by(batch.flaws.rejected.into());

@@ -59,9 +59,13 @@ impl Site {
             if is_refusing {
                 lock(&shared.intake).note_refusal(now_ms, &shared.metrics, "the disk is full");
             }
-            lock(&shared.intake).mark(now_ms, &shared.metrics, &mut sealed);
+            lock(&shared.intake).mark(
+                safezone_protocol::Now { steady_ms: now_ms, unix_ms: sealed.tick.end_ms() },
+                &shared.metrics,
+                &mut sealed,
+            );
             self.pass(900);
-            sealed.gaps.iter().any(|(_, gaps)| gaps.has(&Caveat::InputBlocked) && gaps.is_growing())
+            sealed.gaps.iter().any(|(_, gaps)| gaps.has(&Caveat::InputBlocked) && gaps.forbid_safe())
         };
         (0..seconds).filter(is_blocked).count()
     }

@@ -35,6 +35,7 @@ use crate::keys::{Key, Receipt};
 use crate::lock;
 use crate::log::{Segment, columns, reread};
 use crate::metrics::Metrics;
+use crate::sources::{Delivery, Lines};
 use crate::state::StateFile;
 use crate::window::Pane;
 
@@ -102,6 +103,7 @@ impl Site {
         let pane = Pane::of(&rules, &batch);
         let excess_weight = rules.excess_weight(&batch);
         let _room = Box::new(());
+        let lines = Some(Lines::new(&rules, batch.records as u64, pane.counted(&rules)));
         let (key, columns) = (key.map(|key| Key::of(key.as_bytes())), columns::pack(&batch));
         let accepted = batch.records as u32;
         (
@@ -117,6 +119,7 @@ impl Site {
                 flaws: Default::default(),
                 columns,
                 pane,
+                delivery: Delivery { lines, has_batch: true, ..Delivery::default() },
                 excess_weight,
                 reply,
                 _room,

@@ -22,10 +22,31 @@ impl Site {
     fn gaps(&mut self) -> (Gaps, u64) {
         let mut sealed = std::iter::repeat_with(|| self.try_seal()).flatten().next().unwrap();
         let shared = &self.writer.shared;
-        lock(&shared.intake).mark(lock(&self.now).steady_ms, &shared.metrics, &mut sealed);
-        let (gaps, window) = (Gaps::of_rule(&sealed.gaps, 0).clone(), sealed.rules.rules()[0].windows[0]);
+        let now = lock(&shared.core).now();
+        lock(&shared.intake).mark(now, &shared.metrics, &mut sealed);
+        // These tests restart and idle, which is downtime in their nameless input.
+        let is_downtime =
+            |gap: &&safezone_protocol::Gap| gap.cause == Caveat::SourceDown && !self.has_sources();
+        let gaps =
+            Gaps::from_iter(Gaps::of_rule(&sealed.gaps, 0).iter().filter(|gap| !is_downtime(gap)).cloned());
+        let window = sealed.rules.rules()[0].windows[0];
         let seconds = gaps.uncovered(window, sealed.tick).refused * window.ticks as f64 / 10.0;
         (gaps, (seconds.round() as i64).unsigned_abs())
+    }
+
+    fn has_sources(&self) -> bool {
+        !lock(&self.writer.shared.intake).sources.states(Tick(0)).is_empty()
+    }
+
+    /// A source sends a batch that covers the last second.
+    fn take_named(&mut self, key: &str) {
+        let (mut batch, _outcome) = self.submission(Some(key), WITH_X);
+        let (shared, notice) =
+            (&self.writer.shared, sources::Notice::parse("source=a&every_ms=1000&from_age_ms=1000"));
+        let now = lock(&shared.core).now();
+        batch.delivery.claim =
+            lock(&shared.intake).sources.read(notice.unwrap().unwrap(), now, now.unix_ms, true);
+        self.writer.commit_all(vec![batch]);
     }
 
     /// Takes twenty of a record each second, and says whether the rule then cannot be SAFE.
@@ -42,7 +63,9 @@ impl Site {
     fn take_mostly_late(&mut self) {
         let (batch, _outcome) = self.submission(None, WITH_X);
         let flaws = FlawCounts { late: 5, ..FlawCounts::default() };
-        self.writer.commit_all(vec![Submission { flaws, pane: batch.pane.with_late(5), ..batch }]);
+        let delivery =
+            Delivery { lines: batch.delivery.lines.map(|it| it.with_flaws(0, 5)), ..batch.delivery };
+        self.writer.commit_all(vec![Submission { flaws, delivery, ..batch }]);
     }
 }
 
@@ -85,48 +108,6 @@ fn a_large_number_matters_only_in_the_records_that_its_rule_counts() {
     assert!(!Site::new(&config).is_blind_after(2, &other_large));
     assert!(Site::new(&config).is_blind_after(2, &(large.clone() + &other_small)));
     assert!(!Site::new(&config).is_blind_after(2, &(large + WITH_X)));
-}
-
-fn heartbeat() -> sources::Notice {
-    serde_urlencoded::from_str("source=tail&every_ms=2500&state=up").unwrap()
-}
-
-#[test]
-fn a_backlog_leaves_each_rule_the_gap_that_was_too_old_for_that_rule_also_after_restarts() {
-    let (burn, slow) = ("count()[2m] + count()[10s]", "count()[10m]");
-    for (first, second, seconds) in [(burn, slow, 35), (slow, burn, 0)] {
-        let rule = |name, value| format!("{{ name = '{name}', value = '{value}', above = 1 }}");
-        let config = format!("rule = [{}, {}]", rule("a", first), rule("b", second));
-        let mut site = Site::new(&config);
-        for pause_ms in [1_000, 45_000] {
-            site.pass(pause_ms);
-            let tick = lock(&site.writer.shared.core).now().tick();
-            lock(&site.writer.shared.intake).hear_caught_up(tick, heartbeat(), &site.writer.rules);
-        }
-        site.pass(100);
-        assert_eq!(site.gaps().1, seconds, "{first}");
-        // The source is forgotten, so that its silence from here on is no gap.
-        lock(&site.writer.shared.intake).sources = Default::default();
-        site.pass(10_000);
-        for restarts in 1..=2 {
-            std::fs::remove_file(site.dir.path().join(sources::FILE)).ok();
-            site.restart_with(&config);
-            assert_eq!(site.gaps().1, seconds, "{first} after {restarts} restarts");
-        }
-    }
-}
-
-#[test]
-fn a_site_that_wakes_lacks_a_sources_input_and_does_not_take_it_for_down() {
-    let mut site = Site::new(ERRORS);
-    site.pass(1000);
-    site.gaps();
-    let tick = lock(&site.writer.shared.core).now().tick();
-    lock(&site.writer.shared.intake).sources.hear(tick, heartbeat(), None, false);
-    site.pass(20_000);
-    let (gaps, _) = site.gaps();
-    assert!(!gaps.is_empty() && !gaps.is_growing(), "{gaps:?}");
-    assert!(site.is_blind_after(60, WITH_X));
 }
 
 #[test]
@@ -251,14 +232,17 @@ fn late_records_are_a_gap_from_the_first_and_keep_a_rule_from_safe_once_they_are
     for (window, minutes) in [("2m", 1), ("1h", 30)] {
         let config = &ERRORS.replace("1m", window);
         let mut site = Site::new(config);
-        site.take(&WITH_X.repeat(20));
-        site.pass(100);
-        for second in 0..=12 {
+        for _ in 0..100 {
+            site.take(&WITH_X.repeat(5));
+            site.gaps();
+            site.pass(900);
+        }
+        for second in 1..=12 {
             site.take_mostly_late();
             let (gaps, seconds) = site.gaps();
             assert_eq!(
                 (gaps.has(&Caveat::LateRecords), gaps.is_growing(), seconds),
-                (true, second >= 5, second)
+                (true, second > 5, second)
             );
             site.pass(900);
         }
@@ -292,31 +276,43 @@ fn refused_batches_are_a_gap_from_the_first_and_keep_a_rule_from_safe_after_a_le
 }
 
 #[test]
-fn a_sources_gap_outlasts_a_kill_just_after_its_return_also_on_a_full_disk() {
-    let config = "rule = [{ name = 'r', value = 'count()[2m] + count()[10s]', above = 1 }]";
-    for (has_backlog, is_full, seconds) in [(true, false, 35), (false, false, 45), (true, true, 45)] {
-        let mut site = Site::new(config);
-        let hear = |site: &Site| {
-            let tick = lock(&site.writer.shared.core).now().tick();
-            let mut intake = lock(&site.writer.shared.intake);
-            if has_backlog {
-                intake.hear_caught_up(tick, heartbeat(), &site.writer.rules);
-            } else {
-                let missed = intake.sources.hear(tick, heartbeat(), None, false);
-                intake.gaps.extend(missed);
-            }
-        };
-        site.pass(1_000);
-        hear(&site);
-        for _ in 0..45 {
+fn a_sources_hole_outlasts_a_kill_just_after_its_return_whether_or_not_that_was_saved() {
+    for is_saved in [true, false] {
+        let mut site = Site::new(&ERRORS.replace("1m", "2m"));
+        site.take_named("first");
+        for _ in 0..46 {
             site.pass(900);
             site.gaps();
         }
-        hear(&site);
-        crate::state::FULL_WHILE.set(is_full.then(|| site.dir.path().to_owned()));
-        site.writer.maintain().unwrap();
-        crate::state::FULL_WHILE.set(None);
-        site.restart_with(config);
-        assert_eq!(site.gaps().1, seconds, "backlog: {has_backlog}, full: {is_full}");
+        site.take_named("second");
+        site.gaps();
+        if is_saved {
+            site.writer.maintain().unwrap();
+        }
+        site.restart_with(&ERRORS.replace("1m", "2m"));
+        site.take_named("second");
+        (0..40).for_each(|_| _ = site.try_seal());
+        site.take_named("third");
+        let (gaps, seconds) = site.gaps();
+        assert!((45..=49).contains(&seconds) && !gaps.is_growing(), "{is_saved}: {gaps:?}");
     }
+}
+
+#[test]
+fn a_site_that_wakes_has_a_growing_hole_in_its_nameless_input_until_the_next_batch() {
+    let mut site = Site::new(ERRORS);
+    let is_growing = |site: &mut Site| {
+        let mut sealed = site.try_seal().unwrap();
+        let shared = &site.writer.shared;
+        let now = lock(&shared.core).now();
+        lock(&shared.intake).mark(now, &shared.metrics, &mut sealed);
+        assert!(!Gaps::of_rule(&sealed.gaps, 0).forbid_safe());
+        Gaps::of_rule(&sealed.gaps, 0).is_growing()
+    };
+    site.take(WITH_X);
+    assert!(!is_growing(&mut site));
+    site.pass(20_000);
+    assert!(is_growing(&mut site));
+    site.take(WITH_X);
+    assert!(!is_growing(&mut site));
 }

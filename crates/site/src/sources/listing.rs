@@ -1,0 +1,72 @@
+//! The list of sources, for operators and for the leader.
+
+use std::collections::BTreeMap;
+
+use safezone_protocol::Tick;
+use safezone_protocol::source_lists::{self, Answer, MAX_SOURCES, Question, SourceState};
+
+use super::holes::Hole;
+use super::source::{GRACE_TICKS, Source};
+use super::{Sources, State};
+
+impl Sources {
+    /// How each is.
+    pub fn states(&self, tick: Tick) -> BTreeMap<String, State> {
+        let state = |it: &Source| if it.is_lagging(tick) && !it.is_leaving { State::Down } else { it.state };
+        self.by_name.iter().map(|(name, source)| (name.clone(), state(source))).collect()
+    }
+
+    /// The name under which a process is listed.
+    pub fn listed_as(&self, name: &str, shipper: &str) -> Option<String> {
+        self.held_by(name, Some(shipper)).map(|(listed, _)| listed.clone())
+    }
+
+    /// Stops waiting for a source. What it has not covered until now stays a hole. False if there is none of that name.
+    pub fn retire(&mut self, tick: Tick, name: &str) -> bool {
+        let Some(source) = self.by_name.remove(name) else { return false };
+        tracing::info!(source = name, "a source has been retired");
+        if source.is_lagging(tick) && source.covered < tick {
+            let Source { id, covered, shares, .. } = source;
+            self.holes.push_back(Hole { source: id, after: covered, through: tick, is_loss: false, shares });
+        }
+        self.note_news();
+        true
+    }
+
+    /// Does what the leader says, and gives a page of the list.
+    pub fn answer(&mut self, tick: Tick, question: Question) -> Answer {
+        let before = self.saving.news;
+        for (name, state) in question.adopt {
+            let has_room = self.by_name.len() < MAX_SOURCES;
+            match self.by_name.get_mut(&name) {
+                Some(known) => known.origin = None,
+                None if has_room => {
+                    tracing::info!(source = name, "the coordinators know a source that this disk does not");
+                    // Its records are not known any more. Unless it had been given up, it may have brought them all.
+                    let weights = (state == SourceState::Tolerated).then(Default::default);
+                    let is_leaving = state == SourceState::Leaving;
+                    let source =
+                        Source { weights, is_leaving, listed: state, ..Source::unheard(self.new_id(), tick) };
+                    self.by_name.insert(name, source);
+                    self.note_news();
+                }
+                None => {}
+            }
+        }
+        for (name, asked) in question.retire {
+            // One that has spoken since is not dead, and would only lose its weights.
+            if self
+                .by_name
+                .get(&name)
+                .is_some_and(|it| it.holder.is_none() || it.heard <= asked + GRACE_TICKS)
+            {
+                self.retire(tick, &name);
+            }
+        }
+        if self.saving.news > before {
+            self.saving.ordered = self.saving.news;
+        }
+        let (page, is_last) = source_lists::page(&self.by_name, question.after.as_deref(), |it| it.listed);
+        Answer { number: question.number, is_saved: self.saving.saved >= self.saving.ordered, page, is_last }
+    }
+}

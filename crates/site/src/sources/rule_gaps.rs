@@ -1,0 +1,223 @@
+//! What the sources mean for each rule, at a tick that is sealed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use safezone_protocol::source_lists::{self, SourceState};
+use safezone_protocol::{Caveat, Gap, SealedTick, SourcesSummary, TICK_MS, Tick};
+use safezone_rules::{Rule, RuleSet};
+
+use super::holes::{self, Growth, Stretch, exceeds};
+use super::source::{GRACE_TICKS, Source};
+use super::weights::{Feeder, Scale};
+use super::{BATCHES_IN_A_WINDOW, MAX_AHEAD_TICKS, NAMELESS, Sources};
+
+/// Every source is a moment behind. That is no hole while it is no more than sending as often as the site asks explains.
+fn is_behind(source: &Source, window_ticks: u64, tick: Tick) -> bool {
+    let usual_ticks = GRACE_TICKS.max(window_ticks / BATCHES_IN_A_WINDOW + GRACE_TICKS / 2);
+    source.is_lagging(tick) || tick > source.covered + usual_ticks
+}
+
+impl Sources {
+    /// Adds to a sealed tick each rule's gaps, and what reports are to say of the sources. Ticks may be skipped.
+    pub fn mark(&mut self, sealed: &mut SealedTick) {
+        let (gaps, summary) = self.seal(sealed.tick, &sealed.rules);
+        sealed.input.sources = summary;
+        sealed.add_gaps(gaps);
+    }
+
+    pub(super) fn seal(&mut self, tick: Tick, rules: &RuleSet) -> (Vec<Vec<Gap>>, SourcesSummary) {
+        self.follow(rules);
+        self.nameless.weights.cover(tick.since(self.tick));
+        self.tick = tick.max(self.tick.min(tick + MAX_AHEAD_TICKS));
+        // Shares are taken before a backlog comes in, as they were when the sources fell behind.
+        rules.rules().iter().for_each(|rule| self.weigh(rules, rule, tick));
+        self.take_in(tick);
+        self.find_successors(tick);
+        self.pass_time(tick, rules);
+        let mut awaited = BTreeSet::new();
+        let mut of_rule = |rule| {
+            self.weigh(rules, rule, tick);
+            awaited.extend(self.awaited_for(rules, rule, tick));
+            self.gaps_of(rules, rule, tick)
+        };
+        let gaps = rules.rules().iter().map(&mut of_rule).collect();
+        self.update_list(tick, rules, &awaited);
+        (gaps, self.summary(tick, rules))
+    }
+
+    fn pass_time(&mut self, tick: Tick, rules: &RuleSet) {
+        let (lease_ticks, reach_ticks) = (rules.lease_ms() / TICK_MS, rules.longest_window_ticks());
+        let waited_until =
+            self.nameless.downtime.as_ref().map(|it| it.woke + rules.unseen_for_ms() / TICK_MS);
+        if let Some(until) = waited_until.filter(|until| tick > *until) {
+            self.end_downtime(until);
+        }
+        self.holes.retain(|hole| tick.since(hole.through) < reach_ticks.max(lease_ticks));
+        // The site's time may have been set back.
+        for source in self.by_name.values_mut().filter(|it| it.heard.max(it.covered) > tick + MAX_AHEAD_TICKS)
+        {
+            (source.covered, source.heard) = (source.covered.min(tick), tick);
+        }
+        let ids = BTreeSet::from_iter(self.by_name.values().map(|it| it.id).chain([NAMELESS]));
+        let judge =
+            |it: &mut super::TurnedAway| it.judge(tick, lease_ticks, reach_ticks, |id| ids.contains(&id));
+        if self.turned_away.values_mut().map(judge).fold(false, |any, it| any | it) {
+            self.note_news();
+        }
+        let read = BTreeSet::from_iter(self.by_name.values().flat_map(|it| &it.metrics));
+        self.metrics.retain(|metric, _| read.contains(metric));
+    }
+
+    fn feeders(&self) -> impl Iterator<Item = (u64, Feeder<'_>)> {
+        let named =
+            self.by_name.values().filter_map(|it| Some((it.id, (it.weights.as_ref()?, &it.metrics[..]))));
+        let nameless = Some(&self.nameless.weights).filter(|it| it.has_records());
+        named.chain(nameless.map(|weights| (NAMELESS, (weights, &[][..]))))
+    }
+
+    /// Each source's share of a rule's records. One that has no weights is left out.
+    fn shares_of(&self, rules: &RuleSet, rule: &Rule) -> BTreeMap<u64, f64> {
+        let scale = Scale::new(rules, rule, self.feeders().map(|(_, it)| it));
+        self.feeders().map(|(id, feeder)| (id, scale.share(feeder))).collect()
+    }
+
+    /// The share of a rule's records that come with no name.
+    pub fn nameless_share(&self, rules: &RuleSet, rule: &Rule) -> f64 {
+        let shares = self.shares_of(rules, rule);
+        shares.get(&NAMELESS).copied().unwrap_or(if shares.is_empty() { 1.0 } else { 0.0 })
+    }
+
+    /// Gives a share of this rule to each hole that has none yet.
+    fn weigh(&mut self, rules: &RuleSet, rule: &Rule, tick: Tick) {
+        let (key, window_ticks) = (rule.sums_fingerprint, rule.max_age_ticks());
+        let mut shares = None;
+        loop {
+            let behind = self.by_name.values_mut().filter(|it| is_behind(it, window_ticks, tick));
+            let spells = self.turned_away.get_mut(&window_ticks).into_iter().flat_map(|it| &mut it.spells);
+            let mut lacking = behind
+                .map(|it| (it.id, &mut it.shares))
+                .chain(self.holes.iter_mut().map(|it| (it.source, &mut it.shares)))
+                .chain(self.nameless.downtime.iter_mut().map(|it| (NAMELESS, &mut it.shares)))
+                .chain(spells.map(|it| (it.source, &mut it.shares)))
+                .filter(|(_, shares)| !shares.contains_key(&key));
+            let Some(shares): &Option<BTreeMap<u64, f64>> = &shares else {
+                if lacking.next().is_none() {
+                    return;
+                }
+                drop(lacking);
+                shares = Some(self.shares_of(rules, rule));
+                continue;
+            };
+            return lacking
+                .for_each(|(id, own)| _ = own.insert(key, shares.get(&id).copied().unwrap_or(1.0)));
+        }
+    }
+
+    /// The lagging sources that a rule waits for, which is none while they are within the tolerance.
+    fn awaited_for(&self, rules: &RuleSet, rule: &Rule, tick: Tick) -> Vec<u64> {
+        let lagging = self.by_name.values().filter(|it| it.is_lagging(tick) && !it.is_leaving);
+        let lagging = lagging.filter_map(|it| Some((it.id, *it.shares.get(&rule.sums_fingerprint)?)));
+        let is_beyond =
+            exceeds(lagging.clone().map(|(_, share)| share).sum(), rules.source_policy().tolerance);
+        lagging.filter(|(_, share)| is_beyond && *share > 0.0).map(|(id, _)| id).collect()
+    }
+
+    fn gaps_of(&self, rules: &RuleSet, rule: &Rule, tick: Tick) -> Vec<Gap> {
+        let (key, window_ticks) = (rule.sums_fingerprint, rule.max_age_ticks());
+        let (tolerance, lease_ticks) = (rules.source_policy().tolerance, rules.lease_ms() / TICK_MS);
+        let share = |shares: &super::Shares| shares.get(&key).copied().unwrap_or(1.0);
+        let behind =
+            self.by_name.values().filter(|it| is_behind(it, window_ticks, tick)).map(|source| Stretch {
+                after: source.covered.min(tick - 1),
+                through: tick,
+                share: share(&source.shares),
+                growth: match (source.is_lagging(tick), source.is_leaving) {
+                    (false, _) => Growth::None,
+                    (true, true) => Growth::Unawaited,
+                    (true, false) => Growth::Awaited,
+                },
+            });
+        let holes = self.holes.iter().map(|hole| {
+            // A loss counts as growing for a lease, so that somebody hears of it.
+            let is_fresh = hole.is_loss && tick <= hole.through + lease_ticks;
+            let (through, growth) =
+                if is_fresh { (tick, Growth::Awaited) } else { (hole.through, Growth::None) };
+            Stretch { after: hole.after, through, share: share(&hole.shares), growth }
+        });
+        let downtime = self.nameless.downtime.iter().map(|it| Stretch {
+            after: it.after,
+            through: tick,
+            share: share(&it.shares),
+            growth: Growth::Unawaited,
+        });
+        let stretches = Vec::from_iter(behind.chain(holes).chain(downtime));
+        let mut gaps = holes::gaps(&stretches, tick, tolerance);
+        // Under a comparison with last week, most of the week is in no window.
+        let is_in_a_window = |gap: &Gap| {
+            rule.windows.iter().any(|it| {
+                gap.through.0 >= it.ticks_at(tick.0).start
+                    && gap.from.0 < it.ticks_at(tick.0 + 2 * lease_ticks).end
+            })
+        };
+        gaps.retain(|gap| gap.is_growing || is_in_a_window(gap));
+        holes::shorten(&mut gaps, Tick(rule.span_at(tick.0).start));
+        let turned_away = self.turned_away.get(&window_ticks).into_iter();
+        let turned_away = turned_away.flat_map(|it| it.gaps(key, tick - window_ticks, tick, tolerance));
+        gaps.extend(turned_away.filter(|gap| gap.is_growing || is_in_a_window(gap)));
+        gaps.extend(self.later_metric(rules, rule).filter(|gap| gap.concerns(rule, tick)));
+        gaps
+    }
+
+    /// A rule that divides one metric by another is wrong for as long as its window has time with only one of them.
+    fn later_metric(&self, rules: &RuleSet, rule: &Rule) -> Option<Gap> {
+        let (earliest, latest) = self.metrics.values().min().zip(self.metrics.values().max())?;
+        (latest.since(*earliest) > GRACE_TICKS).then_some(())?;
+        let named = self.metrics.iter().filter(|(metric, _)| rules.names_metric(rule, Some(metric)));
+        let firsts = Vec::from_iter(named.map(|(_, first)| *first));
+        let (earliest, latest) = firsts.iter().min().zip(firsts.iter().max())?;
+        (latest.since(*earliest) > GRACE_TICKS).then(|| Gap::up_to(Caveat::ShortLog, *latest))
+    }
+
+    /// Notes how each source is, and retires those whose time is up.
+    fn update_list(&mut self, tick: Tick, rules: &RuleSet, awaited: &BTreeSet<u64>) {
+        let (mut is_news, mut expired) = (false, Vec::new());
+        for (name, source) in &mut self.by_name {
+            let (listed, kept_ms) = match (source.is_lagging(tick), source.is_leaving) {
+                (false, _) => (SourceState::Up, None),
+                (true, true) => (SourceState::Leaving, Some(rules.unseen_for_ms())),
+                (true, false) if awaited.contains(&source.id) => (SourceState::Awaited, None),
+                (true, false) => (SourceState::Tolerated, Some(rules.source_policy().expiry_ms)),
+            };
+            match (std::mem::replace(&mut source.listed, listed), listed) {
+                (before, now) if before == now => {}
+                (_, SourceState::Awaited) => {
+                    tracing::warn!(
+                        source = name,
+                        "a source lags, so some rules are not SAFE until it is back or retired"
+                    );
+                    is_news = true;
+                }
+                (_, state) => {
+                    tracing::info!(source = name, ?state, "a source has changed its state");
+                    is_news = true;
+                }
+            }
+            if kept_ms.is_some_and(|ms| tick.since(source.heard) > ms / TICK_MS) {
+                expired.push(name.clone());
+            }
+        }
+        if is_news {
+            self.note_news();
+        }
+        expired.iter().for_each(|name| _ = self.retire(tick, name));
+    }
+
+    fn summary(&self, tick: Tick, rules: &RuleSet) -> SourcesSummary {
+        let first = self.first_input.unwrap_or(SourcesSummary::NO_INPUT);
+        let mut pasts = rules.rules().iter().flat_map(|rule| &rule.windows).filter(|it| it.offset_ticks > 0);
+        SourcesSummary {
+            digest: source_lists::digest(self.by_name.iter().map(|(name, it)| (name, &it.listed))),
+            young_since: pasts.any(|it| it.ticks_at(tick.0).start < first.0).then_some(first),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! One named source.
+
+use safezone_protocol::source_lists::SourceState;
+use safezone_protocol::{TICK_MS, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use super::transit::Transit;
+use super::weights::{Shares, Weights};
+
+/// A request may be this late, or one more interval if that is longer, before its source lags.
+pub(super) const GRACE_TICKS: u64 = 2_000 / TICK_MS;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Source {
+    /// It stays the same when the source is renamed.
+    pub id: u64,
+    pub every_ticks: u64,
+    /// The end of the latest interval that it has covered. Its holes lie before that.
+    pub covered: Tick,
+    /// When its last request was sent.
+    pub heard: Tick,
+    /// What that request said.
+    pub state: State,
+    pub is_leaving: bool,
+    /// The process that speaks for it, unless it is known only from an earlier release or from the coordinators.
+    pub holder: Option<Holder>,
+    /// How it began, while it may yet turn out to be a namesake's successor.
+    pub origin: Option<Origin>,
+    pub metrics: Vec<String>,
+    /// With none, it is not known which records are its own, so it counts as all of them.
+    pub weights: Option<Weights>,
+    /// Its shares of the ticks after `covered`.
+    pub shares: Shares,
+    /// As of the last sealed tick.
+    pub listed: SourceState,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Holder {
+    /// The name that it gives, which is not the one that it is listed under if it has namesakes.
+    pub name: String,
+    pub shipper: Option<String>,
+    /// When its first request was sent.
+    pub began: Tick,
+    #[serde(skip)]
+    pub transit: Option<Transit>,
+    /// The site's earlier process may have acknowledged its intervals up to this tick, and not saved that.
+    #[serde(skip)]
+    pub unsaved_through: Tick,
+}
+
+/// A source's first request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Origin {
+    pub sent: Tick,
+    /// Where its interval began, if it said.
+    pub from: Option<Tick>,
+}
+
+impl Source {
+    /// One of which only the name is known.
+    pub fn unheard(id: u64, covered: Tick) -> Self {
+        Self {
+            id,
+            every_ticks: 0,
+            covered,
+            heard: covered,
+            state: State::Down,
+            is_leaving: false,
+            holder: None,
+            origin: None,
+            metrics: Vec::new(),
+            weights: None,
+            shares: Shares::new(),
+            listed: SourceState::Awaited,
+        }
+    }
+
+    pub fn patience_ticks(&self) -> u64 {
+        self.every_ticks + self.every_ticks.max(GRACE_TICKS)
+    }
+
+    pub fn is_lagging(&self, tick: Tick) -> bool {
+        self.state == State::Down || tick > self.covered + self.patience_ticks()
+    }
+
+    /// Whether its process has ended, or has missed its turn to speak.
+    pub fn is_silent(&self, tick: Tick) -> bool {
+        self.holder.is_none()
+            || self.state == State::Stopping
+            || tick > self.heard + self.every_ticks + GRACE_TICKS / 2
+    }
+
+    pub fn is_held_by(&self, name: &str, shipper: Option<&str>) -> bool {
+        self.holder.as_ref().is_some_and(|it| it.name == name && it.shipper.as_deref() == shipper)
+    }
+
+    pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
+        let of_origin = self.origin.iter_mut().flat_map(|it| [&mut it.sent].into_iter().chain(&mut it.from));
+        let ticks = of_origin.chain(self.holder.iter_mut().map(|it| &mut it.began));
+        ticks.chain([&mut self.covered, &mut self.heard]).for_each(|tick| *tick = moved(*tick));
+    }
+}

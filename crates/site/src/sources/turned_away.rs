@@ -1,0 +1,224 @@
+//! Lines that reached the site and do not count, because they are malformed or late.
+//!
+//! They make a growing gap while they outnumber the records that were taken, in a rule's window or in one source's last 10 s.
+//! The gap is only as large as they are, so two stray lines a second do not stand for the traffic that an outage has ended.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use safezone_protocol::timing::LATE_SPAN_TICKS;
+use safezone_protocol::{Caveat, Gap, Part, TICK_MS, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::holes::exceeds;
+use super::tally::Tally;
+use super::weights::{Lines, Shares};
+
+const SECOND: u64 = 1_000 / TICK_MS;
+/// Malformed lines must also outnumber the source's last good batch, taken as at least and at most so many records. Otherwise
+/// they are strays at a quiet time, or between batches that come seldom.
+const STRAYS: [u64; 2] = [30, 1_000];
+/// Older spells are forgotten.
+const MAX_SPELLS: usize = 256;
+
+/// What the rules with one shortest window have been unable to count.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct TurnedAway {
+    /// By tick, over that window: the records that were taken, those that were malformed and those that were late.
+    tallies: [Tally; 3],
+    /// By the source's id.
+    lately: BTreeMap<u64, Lately>,
+    judged: Tick,
+    /// The oldest is first.
+    pub spells: VecDeque<Spell>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Lately {
+    /// The same three counts for each tick of the 10 s up to the source's last request.
+    ticks: VecDeque<(Tick, [u64; 3])>,
+    last_good_batch: u64,
+    /// The malformed lines since that batch.
+    rejected_since: u64,
+}
+
+/// A stretch in which most of a source's lines were turned away.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Spell {
+    pub source: u64,
+    from: Tick,
+    through: Tick,
+    rejected: u64,
+    late: u64,
+    /// The source's records in a tick, before it began.
+    usual: f64,
+    pub shares: Shares,
+    /// The last tick at which they were most of the source's last 10 s.
+    outnumbered: Option<Tick>,
+    is_growing: bool,
+    has_ended: bool,
+}
+
+impl Lately {
+    fn sum(&self, after: Tick) -> [u64; 3] {
+        let ticks = self.ticks.iter().filter(|(tick, _)| *tick > after);
+        ticks.fold([0; 3], |sum, (_, more)| std::array::from_fn(|nth| sum[nth].saturating_add(more[nth])))
+    }
+
+    /// Whether the lines that were turned away, times `factor`, are more than the others. Silence is no recovery from
+    /// malformed lines, since a shipper may send only now and then.
+    fn are_outnumbered(&self, tick: Tick, factor: f64) -> bool {
+        let ([good, rejected, late], [good_now, _, late_now]) =
+            (self.sum(Tick(0)), self.sum(tick - LATE_SPAN_TICKS));
+        let is_more = |bad: u64, good: u64| bad as f64 * factor > good as f64;
+        let are_strays =
+            !is_more(rejected.max(self.rejected_since), self.last_good_batch.clamp(STRAYS[0], STRAYS[1]));
+        is_more(late_now, good_now) || (is_more(rejected.saturating_add(late), good) && !are_strays)
+    }
+}
+
+impl TurnedAway {
+    pub fn new(window_ticks: u64) -> Self {
+        let tallies = std::array::from_fn(|_| Tally::new(window_ticks));
+        Self { tallies, lately: BTreeMap::new(), judged: Tick(0), spells: VecDeque::new() }
+    }
+
+    /// That of a new window, which goes on from another's spells.
+    pub fn following(&self, window_ticks: u64) -> Self {
+        Self { tallies: Self::new(window_ticks).tallies, ..self.clone() }
+    }
+
+    /// Notes a request of a source that usually has so many records in a tick. `is_too_old` if its batch is outside this window.
+    pub fn add(&mut self, tick: Tick, source: u64, lines: &Lines, is_too_old: bool, usual: f64) {
+        let Lines { accepted, rejected, late, .. } = *lines;
+        let counts = if is_too_old {
+            [0, rejected, late.saturating_add(accepted)]
+        } else {
+            [accepted, rejected, late]
+        };
+        self.tallies.iter_mut().zip(counts).for_each(|(tally, count)| tally.add(tick.0, count));
+        let lately = self.lately.entry(source).or_default();
+        let previous = lately.ticks.back().map_or(tick, |(previous, _)| *previous);
+        lately.ticks.retain(|(old, _)| *old <= tick && tick.since(*old) < LATE_SPAN_TICKS);
+        match lately.ticks.back_mut().filter(|(last, _)| *last == tick) {
+            Some((_, known)) => {
+                known.iter_mut().zip(counts).for_each(|(it, more)| *it = it.saturating_add(more))
+            }
+            None => lately.ticks.push_back((tick, counts)),
+        }
+        let [good, rejected, late] = counts;
+        let is_bad = rejected.saturating_add(late) > good;
+        lately.rejected_since = lately.rejected_since.saturating_add(rejected);
+        if good > 0 && !is_bad {
+            (lately.last_good_batch, lately.rejected_since) = (good, 0);
+        }
+        let place = self.spells.iter().rposition(|it| it.source == source && !it.has_ended);
+        match (place, is_bad) {
+            (Some(place), true) => {
+                let spell = &mut self.spells[place];
+                (spell.through, spell.rejected, spell.late) =
+                    (tick, spell.rejected.saturating_add(rejected), spell.late.saturating_add(late));
+            }
+            (None, true) => self.begin(Spell::new(
+                source,
+                (previous + 1).clamp(tick - SECOND, tick),
+                tick,
+                [rejected, late],
+                usual,
+            )),
+            (Some(place), false) if good > 0 && !self.spells[place].is_growing => self.end(place),
+            _ => {}
+        }
+    }
+
+    fn begin(&mut self, spell: Spell) {
+        self.spells.drain(..self.spells.len().saturating_sub(MAX_SPELLS));
+        self.spells.push_back(spell);
+    }
+
+    /// One bad batch among good ones leaves no gap. The last sums of the site lack such batches too.
+    fn end(&mut self, place: usize) {
+        let spell = &mut self.spells[place];
+        spell.has_ended = true;
+        if spell.outnumbered.is_none() && spell.through.since(spell.from) <= 2 * SECOND {
+            self.spells.remove(place);
+        }
+    }
+
+    /// Decides which spells grow, and says whether there is anything new to save.
+    pub fn judge(
+        &mut self,
+        tick: Tick,
+        lease_ticks: u64,
+        reach_ticks: u64,
+        is_listed: impl Fn(u64) -> bool,
+    ) -> bool {
+        self.lately.retain(|source, _| is_listed(*source));
+        self.spells.retain(|spell| tick.since(spell.through) < reach_ticks);
+        let mut has_changed = false;
+        for spell in self.spells.iter_mut().filter(|it| !it.has_ended) {
+            let lately = self.lately.get(&spell.source);
+            let are_outnumbered = |factor| lately.is_some_and(|it| it.are_outnumbered(tick, factor));
+            spell.outnumbered = are_outnumbered(1.0).then_some(tick).or(spell.outnumbered);
+            // A share that hovers about one half would otherwise change every rule's status at every beat.
+            let is_growing =
+                spell.outnumbered.is_some_and(|it| tick.since(it) < lease_ticks) && are_outnumbered(1.5);
+            let was_growing = std::mem::replace(&mut spell.is_growing, is_growing);
+            spell.has_ended = was_growing && !is_growing;
+            has_changed |= was_growing != is_growing || (is_growing && spell.through > self.judged);
+        }
+        self.judged = tick;
+        has_changed
+    }
+
+    /// The gaps of the rule whose sums have this fingerprint, and whose shortest window begins at `start`.
+    pub fn gaps(&self, rule: u64, start: Tick, tick: Tick, tolerance: f64) -> impl Iterator<Item = Gap> {
+        let [good, rejected, late] = self.tallies.each_ref().map(|it| it.at(tick.0));
+        let fill_window = rejected + late > good.max(STRAYS[0] as f64);
+        let of_window = fill_window.then(|| Gap {
+            cause: cause(late > rejected),
+            from: tick,
+            through: tick,
+            is_growing: true,
+            part: Part::of(0.0),
+            ..Gap::WHOLE
+        });
+        let spells = self.spells.iter().filter(move |it| it.from <= tick).filter_map(move |spell| {
+            let per_tick = spell.rejected.saturating_add(spell.late) as f64
+                / (spell.through.since(spell.from) + 1).max(SECOND) as f64;
+            let share = spell.shares.get(&rule).copied().unwrap_or(1.0) * (per_tick / spell.usual).min(1.0);
+            let is_growing = spell.is_growing && spell.through >= start;
+            (is_growing || exceeds(share, tolerance)).then(|| Gap {
+                cause: cause(spell.late > spell.rejected),
+                from: spell.from,
+                through: spell.through.min(tick),
+                is_growing,
+                part: Part::of(share),
+                ..Gap::WHOLE
+            })
+        });
+        let mut gaps = Vec::from_iter(spells);
+        gaps.extend(of_window.filter(|_| !gaps.iter().any(|gap| gap.is_growing)));
+        gaps.into_iter()
+    }
+
+    pub fn move_ticks(&mut self, window_ticks: u64, moved: impl Fn(Tick) -> Tick) {
+        *self = self.following(window_ticks);
+        let lately = self.lately.values_mut().flat_map(|it| &mut it.ticks).map(|(tick, _)| tick);
+        let spells = self
+            .spells
+            .iter_mut()
+            .flat_map(|it| [&mut it.from, &mut it.through].into_iter().chain(&mut it.outnumbered));
+        lately.chain(spells).for_each(|tick| *tick = moved(*tick));
+    }
+}
+
+impl Spell {
+    fn new(source: u64, from: Tick, through: Tick, [rejected, late]: [u64; 2], usual: f64) -> Self {
+        let (shares, outnumbered, is_growing, has_ended) = Default::default();
+        Self { source, from, through, rejected, late, usual, shares, outnumbered, is_growing, has_ended }
+    }
+}
+
+fn cause(is_late: bool) -> Caveat {
+    if is_late { Caveat::LateRecords } else { Caveat::InputBlocked }
+}
