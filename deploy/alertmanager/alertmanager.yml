@@ -17,7 +17,7 @@ route:
       group_interval: 30s
       repeat_interval: 30s
     # In a large fleet some site is often away. That is work for the morning, with one ticket for each site.
-    - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|Uncertain|CoordinatorsTooFarApart|PagesUndelivered)"]
+    - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|SourceLagging|Uncertain|CoordinatorsTooFarApart|PagesUndelivered)"]
       receiver: tickets
       group_by: [alertname, site, rule, safezone_fleet]
 

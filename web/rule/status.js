@@ -22,7 +22,7 @@ const ADVICE = {
   no_keys: "Compare a line of that site's log with the fields that the rule reads.",
   unknown_past: "Treat it as an incident. It fires once its for is over, and this clears if it is back.",
   late_records: "Look at the backlog of that site's shipper, and at the clock that stamps its records.",
-  source_down: "The logs of that site and of its safezone scrape name the exporter, and say why it cannot be read. Retire a scraper that is gone for good at its site.",
+  source_down: "safezone sources list names the sources that lag, and their own logs say why. Retire one that is gone for good with safezone sources retire.",
   input_blocked: "The site's /readyz and its log say why. This clears when it takes a batch again.",
   lost_input: "Read the site's log for the cause. This clears when the loss has left the window, or forget_after later if the rule fires for a silent key. The site's page has the command that gives it up sooner.",
   too_few_records: "Check that records are arriving in time, and the rule's filter and fields' names.",

@@ -14,7 +14,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::json::{
-    Applied, CURRENT_THROUGH, ExplainRequest, Explanation, FleetChange, FleetVersion, RuleStatus, TableEdit,
+    Applied, CURRENT_THROUGH, ExplainRequest, Explanation, FleetChange, FleetVersion, Retirement, RuleStatus,
+    Sources, TableEdit,
 };
 
 /// How long to keep asking: several failovers' worth.
@@ -111,6 +112,19 @@ impl Client {
     /// Changes the fleet: its members, their labels or their maintenance.
     pub async fn change_fleet(&self, change: &FleetChange) -> Result<FleetVersion, ClientError> {
         self.edit(|replica| replica.post("/v1/sites").json(change)).await
+    }
+
+    /// The sources of every site, or of one.
+    pub async fn sources(&self, site: Option<&str>) -> Result<Sources, ClientError> {
+        let query = form_urlencoded::Serializer::new(String::new())
+            .extend_pairs(site.map(|it| ("site", it)))
+            .finish();
+        self.get(&format!("/v1/sources?{query}")).await
+    }
+
+    /// Has a site stop waiting for some of its sources.
+    pub async fn retire_sources(&self, retirement: &Retirement) -> Result<Retirement, ClientError> {
+        self.edit(|replica| replica.post("/v1/sources/retire").json(retirement)).await
     }
 
     /// The changes after an epoch. With none, each rule's current status comes first.

@@ -25,6 +25,7 @@ mod page_source;
 mod refused_sites;
 mod replica;
 mod site_views;
+mod source_lists;
 mod stand_in;
 mod store;
 mod traffic_meter;

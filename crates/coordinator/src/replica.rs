@@ -21,6 +21,7 @@ use crate::links::{Linked, Peer};
 use crate::outages::Outages;
 use crate::refused_sites::RefusedSites;
 use crate::site_views::SiteViews;
+use crate::source_lists::SourceLists;
 use crate::store::Store;
 
 /// How long a request waits for a read lease, before it gets a 503.
@@ -52,6 +53,7 @@ pub struct Replica {
     pub driver: Handle,
     pub refused_sites: RefusedSites,
     pub site_views: SiteViews,
+    pub source_lists: SourceLists,
     pub group_values: GroupValues,
     pub explainer: Explainer,
     pub outages: Outages,
@@ -77,6 +79,7 @@ impl Replica {
             driver,
             refused_sites: RefusedSites::default(),
             site_views,
+            source_lists: SourceLists::default(),
             group_values: GroupValues::default(),
             explainer: Explainer::default(),
             outages: Outages::default(),

@@ -29,6 +29,8 @@ pub enum Kind {
     InputStopped,
     /// A site is turning records away, as malformed or as late.
     RecordsRejected,
+    /// A named source of a site has stopped covering its time.
+    SourceLagging,
     /// The coordinators are further apart than the beat allows for.
     TooFarApart,
     /// A receiver has failed to take some pages.
@@ -48,6 +50,7 @@ impl Kind {
             Self::SiteFaulty => Some("SafezoneSiteFaulty"),
             Self::InputStopped => Some("SafezoneInputStopped"),
             Self::RecordsRejected => Some("SafezoneRecordsRejected"),
+            Self::SourceLagging => Some("SafezoneSourceLagging"),
             Self::TooFarApart => Some("SafezoneCoordinatorsTooFarApart"),
             Self::PagesUndelivered => Some("SafezonePagesUndelivered"),
         }

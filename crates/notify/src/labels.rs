@@ -78,5 +78,10 @@ pub(crate) fn of_site(kind: Kind, site: &Member) -> Labels {
 /// What a ticket is about. Unlike its labels, that outlasts an edit of its rule's or its site's.
 pub(crate) fn subject_of_ticket(labels: &Labels) -> Labels {
     let about = ["rule", "site", "destination"].into_iter().find(|name| labels.get(name).is_some());
-    labels.iter().filter(|(name, _)| *name == "alertname" || Some(*name) == about).collect()
+    // A rule's own labels may have one of that name too.
+    let is_source = |name| name == "source" && about == Some("site");
+    labels
+        .iter()
+        .filter(|(name, _)| *name == "alertname" || Some(*name) == about || is_source(*name))
+        .collect()
 }

@@ -11,7 +11,7 @@ use safezone_rules::table::Tables;
 
 use crate::evidence::filter_of;
 use crate::labels;
-use crate::{Alert, Evidence, Health, Kind, Labels, NotifyArgs};
+use crate::{Alert, Evidence, Health, Kind, Labels, LaggingSource, NotifyArgs};
 
 /// A rule that has just been applied is UNCERTAIN until its first cut. That alone pages nobody for this long.
 const FILL_GRACE_MS: u64 = 10_000;
@@ -85,7 +85,11 @@ impl Kind {
     pub(crate) fn clears_after_ms(self) -> u64 {
         match self {
             Self::Crossing | Self::Uncertain => 0,
-            Self::SiteMissing | Self::SiteFaulty | Self::InputStopped | Self::RecordsRejected => HEARING_MS,
+            Self::SiteMissing
+            | Self::SiteFaulty
+            | Self::InputStopped
+            | Self::RecordsRejected
+            | Self::SourceLagging => HEARING_MS,
             Self::PagesUndelivered => UNDELIVERED_MS,
             Self::TooFarApart => MEASURING_MS,
         }
@@ -225,6 +229,17 @@ impl Inspector {
                 _ => Trouble::seen(alert, 0),
             });
         }
+        for source in &health.lagging_sources {
+            let is_watched = |member: &&Member| member.maintenance_at(now_ms).is_none();
+            let Some(member) = stored.fleet.sites.get(source.site.index()).filter(is_watched) else {
+                continue;
+            };
+            let alert = of_source(now_ms, member, source);
+            troubles.add(match troubles.absent_sites.contains(&source.site) {
+                true => Trouble::hidden(alert),
+                false => Trouble::seen(alert, self.site_missing_after_ms),
+            });
+        }
         if let Some(summary) = health.too_far_apart.clone() {
             let (kind, evidence) = (Kind::TooFarApart, Evidence::in_words(summary));
             troubles
@@ -296,6 +311,19 @@ impl Inspector {
         }
         found
     }
+}
+
+fn of_source(now_ms: u64, site: &Member, source: &LaggingSource) -> Alert {
+    let effect = match source.is_awaited {
+        true => "Its rules are not SAFE until it is back, or `safezone sources retire` has retired it",
+        false => "That is within source_tolerance, so the rules go on without its records",
+    };
+    let summary = format!(
+        "The source {} of {} is silent, is behind or cannot read its input. {effect}",
+        source.name, site.name
+    );
+    let labels = labels::of_site(Kind::SourceLagging, site).with("source", Some(&source.name));
+    Alert::new(Kind::SourceLagging, labels, now_ms, Evidence::in_words(summary))
 }
 
 /// The trouble of a receiver that has failed to take some pages.

@@ -132,6 +132,12 @@ impl SiteList {
             .map(|(name, it)| (name, *it))
     }
 
+    /// Whether the store would hold the same for both.
+    pub fn stores_the_same_as(&self, other: &Self) -> bool {
+        (&self.sources, &self.retiring, self.log, self.lost_through)
+            == (&other.sources, &other.retiring, other.log, other.lost_through)
+    }
+
     /// Has a source retired, now or when its site is back. False if it is not listed.
     pub fn retire(&mut self, name: &str, tick: Tick) -> bool {
         let is_known = self.sources.contains_key(name);

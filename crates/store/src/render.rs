@@ -250,7 +250,7 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
             format!("{} has been unable to take records, or to read most of them", name(site))
         }
         Reason::Incomplete(site, Caveat::SourceDown) => {
-            format!("a tail, a scrape or an exporter that feeds {} is down", name(site))
+            format!("a tail, a scrape or an exporter that feeds {} is down or behind", name(site))
         }
         Reason::NoSites => "no site has the labels that its `sites` and `by` ask for".into(),
         Reason::NoTable => {

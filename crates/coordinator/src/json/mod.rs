@@ -4,6 +4,7 @@ mod admin;
 mod coverage;
 mod explain;
 mod fleet;
+mod sources;
 mod tables;
 mod trend;
 
@@ -17,6 +18,7 @@ pub use fleet::{
     SavedSite, Site, SiteDetail, Sites,
 };
 pub use safezone_store::json::*;
+pub use sources::{Retirement, Source, SourceState, Sources};
 pub use tables::{Cells, RuleTable, TableEdit, TableList, TableSummary};
 pub use trend::{Exact, LinkTraffic, Mode, Outage, Point, Rule, Rules, Series, Sparkline, Traffic};
 

@@ -12,6 +12,7 @@ mod rules;
 mod scrape;
 mod site;
 mod sites;
+mod sources;
 mod status;
 mod store;
 mod tables;
@@ -34,6 +35,7 @@ safezone_cli::commands! {
     Rules => rules,
     Tables => tables,
     Sites => sites,
+    Sources => sources,
     Store => store,
     Audit => audit,
     Certs => certs,

@@ -10,6 +10,7 @@ mod random;
 mod refusals;
 mod repeats;
 mod side_by_side;
+mod sources;
 mod turns;
 mod upgrade;
 mod wording;
@@ -107,6 +108,7 @@ struct Story {
     /// Whether the view has the rules.
     has_statuses: bool,
     too_far_apart: Option<String>,
+    lagging_sources: Vec<crate::LaggingSource>,
 }
 
 impl Story {
@@ -142,6 +144,7 @@ impl Story {
             blind_rules: BTreeMap::new(),
             has_statuses: true,
             too_far_apart: None,
+            lagging_sources: Vec::new(),
         }
     }
 
@@ -215,6 +218,7 @@ impl Story {
                 .collect(),
         };
         let health = Health {
+            lagging_sources: self.lagging_sources.clone(),
             view: Arc::new(view),
             sites: [self.oslo.clone()].into(),
             blind_rules: self.blind_rules.clone(),

@@ -1,0 +1,162 @@
+//! Keeps the leader's [copies](safezone_protocol::source_lists) of the sites' lists of sources fresh, and in the store.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use safezone_notify::LaggingSource;
+use safezone_protocol::Term;
+use safezone_protocol::source_lists::{self, SiteList, SourceState};
+use safezone_protocol::store::Fleet;
+use tokio::time::{Instant, sleep};
+
+use crate::replica::Replica;
+
+/// The store's note holds [`Lists`] as JSON.
+const NOTE: &str = "sources";
+const TURN_EVERY: Duration = Duration::from_millis(250);
+/// One turn asks at most so many sites, so that their answers do not crowd out the reports.
+const SITES_IN_A_TURN: usize = 16;
+/// The note is written again no sooner than this allows. It is about a megabyte for 24,000 sources, before it is compressed.
+const NOTE_BYTES_PER_MS: usize = 100;
+
+/// By the site's name.
+pub type Lists = BTreeMap<String, SiteList>;
+
+#[derive(Clone, Default)]
+pub struct SourceLists {
+    held: Arc<Mutex<Option<Held>>>,
+    /// Held from before the lists are read until their note is written, so that a later note has the later lists.
+    saving: Arc<tokio::sync::Mutex<()>>,
+}
+
+struct Held {
+    term: Term,
+    lists: Lists,
+    is_saved: bool,
+    save_due: Instant,
+    /// The place among the sites at which the next turn begins.
+    next_site: usize,
+}
+
+impl SourceLists {
+    fn held(&self) -> MutexGuard<'_, Option<Held>> {
+        self.held.lock().expect("nothing panics with the lists locked")
+    }
+
+    /// Reads or changes the lists, once the leader of this term has read them from the store.
+    pub fn with<T>(&self, term: Term, work: impl FnOnce(&mut Lists) -> T) -> Option<T> {
+        self.held().as_mut().filter(|held| held.term == term).map(|held| work(&mut held.lists))
+    }
+
+    /// Those that call for a ticket. One that has said that it may be leaving does not.
+    pub fn lagging(&self, term: Term, fleet: &Fleet) -> Option<Vec<LaggingSource>> {
+        self.with(term, |lists| {
+            let all = fleet.members().filter_map(|(site, name)| Some((site, lists.get(name)?)));
+            let all =
+                all.flat_map(|(site, list)| list.listed().map(move |(name, state)| (site, name, state)));
+            all.filter(|(.., state)| matches!(state, SourceState::Awaited | SourceState::Tolerated))
+                .map(|(site, name, state)| LaggingSource {
+                    site,
+                    name: name.clone(),
+                    is_awaited: state == SourceState::Awaited,
+                })
+                .collect()
+        })
+    }
+}
+
+impl Replica {
+    /// The term that this coordinator leads, once it has heard from its sites.
+    pub fn term_led(&self) -> Option<Term> {
+        self.driver
+            .last_step
+            .borrow()
+            .view
+            .as_ref()
+            .filter(|view| view.leader == self.id)
+            .map(|view| view.term)
+    }
+
+    /// Runs for ever.
+    pub async fn keep_source_lists(self) {
+        loop {
+            sleep(TURN_EVERY).await;
+            let Some(term) = self.term_led() else { continue };
+            if self.source_lists.with(term, |_| ()).is_none() {
+                self.load_source_lists(term).await;
+            }
+            self.exchange_source_lists(term).await;
+            let is_due = |held: &Held| !held.is_saved && Instant::now() >= held.save_due;
+            if self.source_lists.held().as_ref().is_some_and(is_due) {
+                self.save_source_lists(term).await;
+            }
+        }
+    }
+
+    async fn load_source_lists(&self, term: Term) {
+        let lists = self.store.note(NOTE).await.and_then(|note| {
+            let read = serde_json::from_slice(&note);
+            read.inspect_err(|error| tracing::error!(%error, "ignoring the store's lists of sources")).ok()
+        });
+        let (lists, save_due) = (lists.unwrap_or_default(), Instant::now());
+        *self.source_lists.held() = Some(Held { term, lists, is_saved: true, save_due, next_site: 0 });
+    }
+
+    async fn exchange_source_lists(&self, term: Term) {
+        let news = self.driver.call(|machine, now| (machine.take_source_lists(), machine.now(now))).await;
+        let Some(((answers, now), views)) = news.zip(self.site_views.of_term(term)) else { return };
+        let fleet = self.store.stored().fleet;
+        let questions = {
+            let mut held = self.source_lists.held();
+            let Some(Held { lists, is_saved, next_site, .. }) = held.as_mut() else { return };
+            let name_of = |site: safezone_protocol::SiteId| Some(&fleet.sites.get(site.index())?.name);
+            for (site, answer) in answers {
+                if let Some((list, answer)) =
+                    name_of(site).and_then(|it| lists.get_mut(it)).zip(source_lists::unpack(&answer))
+                {
+                    let before = list.clone();
+                    list.handle_answer(answer);
+                    *is_saved &= list.stores_the_same_as(&before);
+                }
+            }
+            let mut questions = Vec::new();
+            for view in views.iter().cycle().skip(*next_site % views.len().max(1)).take(views.len()) {
+                if questions.len() == SITES_IN_A_TURN {
+                    break;
+                }
+                *next_site += 1;
+                let Some(name) = name_of(view.site) else { continue };
+                let asked = lists.entry(name.clone()).or_default().poll(now, view);
+                questions
+                    .extend(asked.map(|(question, route)| (view.site, route, source_lists::pack(&question))));
+            }
+            questions
+        };
+        if !questions.is_empty() {
+            let ask = move |machine: &mut safezone_protocol::coordinator::Coordinator, _| {
+                questions.into_iter().for_each(|(site, route, it)| machine.ask_for_sources(site, route, it));
+            };
+            self.driver.call(ask).await;
+        }
+    }
+
+    /// True once the store has the lists as they are now.
+    pub async fn save_source_lists(&self, term: Term) -> bool {
+        let _turn = self.source_lists.saving.lock().await;
+        let fleet = self.store.stored().fleet;
+        let note = self.source_lists.held().as_mut().filter(|held| held.term == term).map(|held| {
+            // A site that is retired and added again lists its sources afresh.
+            let members = std::collections::BTreeSet::from_iter(fleet.members().map(|(_, name)| name));
+            held.lists.retain(|site, _| members.contains(site.as_str()));
+            let note = serde_json::to_vec(&held.lists).expect("the maps have strings for keys");
+            held.is_saved = true;
+            held.save_due = Instant::now() + Duration::from_millis((note.len() / NOTE_BYTES_PER_MS) as u64);
+            note
+        });
+        let Some(note) = note else { return false };
+        let is_saved = self.store.set_note(term, NOTE, note).await;
+        self.source_lists.held().iter_mut().for_each(|held| held.is_saved &= is_saved);
+        is_saved
+    }
+}
