@@ -118,6 +118,16 @@ fn the_sizes_of_gaps_follow_the_released_bytes() {
 }
 
 #[test]
+fn any_number_of_calm_sources_add_six_bytes_to_a_report_and_none_of_them_add_none() {
+    let with = |digest| {
+        let mut report = pushed(1, vec![1]);
+        report.input.sources.digest = digest;
+        send([report]).remove(0).len()
+    };
+    assert_eq!([with([0; 4]), with([255; 4])].map(|it| it - send([pushed(1, vec![1])])[0].len()), [0, 6]);
+}
+
+#[test]
 fn a_routine_report_takes_four_bytes_besides_its_sums() {
     // A sum that has not moved takes one bit.
     let frames = send((0..20).map(|nth| FromSite::Report(pushed(nth, vec![7; 32]))));

@@ -43,6 +43,7 @@ mod security;
 mod shown;
 mod site;
 mod small_fleet;
+mod source_lists;
 mod sources;
 mod stores;
 mod stragglers;

@@ -44,7 +44,7 @@ async fn a_dead_scraper_is_waited_for_through_a_restart_until_it_is_retired() ->
     until_listed(&cluster, json!({"a": "up"})).await?;
     scraper.kill()?;
     let file = cluster[SITE].entry.data.join("sources.json");
-    let is_saved = async || std::fs::read_to_string(&file).ok().filter(|it| it.contains("down"));
+    let is_saved = async || std::fs::read_to_string(&file).ok().filter(|it| it.contains("awaited"));
     wait_until("the site has saved that it is down", Duration::from_secs(60), is_saved).await?;
     cluster.restart(SITE).await?;
     until_listed(&cluster, json!({"a": "down"})).await?;
@@ -112,23 +112,6 @@ async fn a_scraper_that_is_stopped_for_a_restart_does_not_retire_itself() -> Res
     kill_process(Pid::from_child(&scraper), Signal::USR1)?;
     assert!(scraper.wait()?.success());
     until_listed(&cluster, json!({"a": "stopping"})).await.map(drop)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the dead scraper is forgotten")]
-async fn a_site_on_an_empty_disk_still_waits_for_its_dead_scraper() {
-    let mut cluster = start("above = 1e6").await.unwrap();
-    let mut scraper = scrape(&cluster, &[]).await.unwrap();
-    until_listed(&cluster, json!({"a": "up"})).await.unwrap();
-    scraper.kill().unwrap();
-    scraper.wait().unwrap();
-    until(&cluster, RULE, "/reason_code", "source_down").await.unwrap();
-    cluster[SITE].kill();
-    std::fs::remove_dir_all(&cluster[SITE].entry.data).unwrap();
-    cluster.restart(SITE).await.unwrap();
-    let is_safe = async || cluster.get(Node::Coordinator(0), RULE).await.filter(|it| it["status"] == "SAFE");
-    let safe = wait_until("the rule is SAFE", Duration::from_secs(90), is_safe).await;
-    assert!(safe.is_err(), "the dead scraper is forgotten");
 }
 
 /// Follows the log in a folder of its own for each server, under a path that is the same for all.

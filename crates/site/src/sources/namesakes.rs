@@ -88,13 +88,14 @@ impl Sources {
         silent.sort_unstable();
         for (_, name) in silent {
             let Some(former) = self.by_name.get(&name).filter(|it| it.is_silent(tick)) else { continue };
-            let later = || {
-                self.siblings(&name).filter(|(_, next)| !next.is_silent(tick) || next.heard > former.heard)
+            let find = |is_so: fn(&Source, &Source) -> bool| {
+                let mut later = self.siblings(&name).filter(|(_, next)| !next.is_silent(tick) || next.heard > former.heard);
+                later.find(|(_, next)| is_so(former, next)).map(|(name, _)| name.clone())
             };
-            if let Some((next, _)) = later().find(|(_, next)| is_successor(former, next)) {
-                self.join(&name, &next.clone());
-            } else if let Some((live, _)) = later().find(|(_, live)| is_straggler(former, live)) {
-                self.absorb(&live.clone(), &name);
+            match (find(is_successor), find(is_straggler)) {
+                (Some(next), _) => self.join(&name, &next),
+                (None, Some(live)) => drop(self.absorb(&live, &name)),
+                (None, None) => {}
             }
         }
     }
