@@ -43,7 +43,8 @@ fn named(list: &Value, state: &str) -> Vec<String> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn one_dead_server_of_thirty_has_a_ticket_and_leaves_the_rules_safe_and_half_of_them_do_not() -> Result<()> {
+async fn one_dead_server_of_thirty_has_a_ticket_and_leaves_the_rules_safe_and_half_of_them_do_not()
+-> Result<()> {
     let fleet = SmallFleet::start(Spec::new(BINARY, CONFIG, 1), &[]).await?;
     let alive = serve(&fleet.cluster, 0..30);
     fleet.until("/v1/sources", |list| named(list, "up").len() == 30).await?;
@@ -58,10 +59,13 @@ async fn one_dead_server_of_thirty_has_a_ticket_and_leaves_the_rules_safe_and_ha
 
     alive.send_replace(15..30);
     fleet.until(RULE, |status| status["reason_code"] == "source_down").await?;
-    let dead = named(&fleet.until("/v1/sources", |list| named(list, "lagging").len() == 15).await?, "lagging");
+    let dead =
+        named(&fleet.until("/v1/sources", |list| named(list, "lagging").len() == 15).await?, "lagging");
     assert_eq!(fleet.command(&["sources", "list"]).matches("keeps rules from being SAFE").count(), 15);
 
-    fleet.command(&[&["sources", "retire", "site-0"], &Vec::from_iter(dead.iter().map(String::as_str))[..]].concat());
+    fleet.command(
+        &[&["sources", "retire", "site-0"], &Vec::from_iter(dead.iter().map(String::as_str))[..]].concat(),
+    );
     assert_eq!(named(&fleet.until("/v1/sources", |_| true).await?, "lagging"), [""; 0]);
     fleet.until(RULE, |status| status["status"] == "SAFE").await?;
     let is_ticket = |alert: &Value| alert["labels"]["alertname"] == "SafezoneSourceLagging";

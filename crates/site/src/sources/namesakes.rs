@@ -89,7 +89,9 @@ impl Sources {
         for (_, name) in silent {
             let Some(former) = self.by_name.get(&name).filter(|it| it.is_silent(tick)) else { continue };
             let find = |is_so: fn(&Source, &Source) -> bool| {
-                let mut later = self.siblings(&name).filter(|(_, next)| !next.is_silent(tick) || next.heard > former.heard);
+                let mut later = self
+                    .siblings(&name)
+                    .filter(|(_, next)| !next.is_silent(tick) || next.heard > former.heard);
                 later.find(|(_, next)| is_so(former, next)).map(|(name, _)| name.clone())
             };
             match (find(is_successor), find(is_straggler)) {

@@ -1,0 +1,82 @@
+# Sources say what they cover
+
+## The problem
+
+At b222729a a site guessed whether its input was complete. A source was up while it spoke, a stopped one had two minutes, one pause of the site was
+excused, and a new name replaced an old one that had "read some of the same". A gap had no size and no source. So one dead server of 24,000 made every rule
+UNCERTAIN, and the leader took one dead `scrape` of five for an outage of its whole site. An outside review put 21 known issues down to that.
+[One attempt](bugs/one-dead-source-counts-as-its-whole-site.md) had the leader infer the size from how fast the sums fell, and made a true page 22 s late.
+
+## The design
+
+Each request covers an interval, and a hole is what no request has covered. [The reference](../docs/reference/sources.md) has the rules. The logic is in
+`site/src/sources`, with no I/O and no clock. The choices below were made by argument and by the unit tests that are named, unless they give numbers.
+
+### Where coverage is kept
+
+| Option | |
+|---|---|
+| In each frame of the log | Exact after a kill for sources that send batches. But an idle source has no frame, a weight needs a window of history that the log may have dropped, and every replay would carry it |
+| **In `sources.json`**, within a second of a change and else every 10 s | After a kill, a source that was keeping up is taken to have kept its pace until the last batch in the log. Its next request shows whether it did |
+
+What that loses: a `gap_ms` that comes in the last second before a kill, and a few seconds of precision in a hole's start if a shipper and its site die together.
+
+A request is taken in only when its batch's tick is sealed. A woken site seals up to 30 old ticks while the backlog is already arriving, and those must still show the hole.
+
+### Ages are wrong for a request that was held up
+
+A request lies in the socket of a paused site for the whole pause, and its ages are then too low by that much. It would be dated now, and would pass for having caught up.
+
+| Option | |
+|---|---|
+| Refuse whatever is read just after a pause | Needs a timer, and misses a delay in the network |
+| The shipper dates by the site's time from its last answer | The answer can be held up too, and each shipper would need the filter |
+| **The shipper gives its steady clock, and the site takes the least difference of the last 2 to 4 s** | A source whose clock stood still is misdated for those seconds |
+
+### A source's share
+
+The share is its part of the records that count for the rule, in the last window that each source covered. Three readings of that were wrong:
+
+- **Worked out afresh at each tick.** In an outage the others' records drain, so one dead server of thirty grows to the whole site, and holds back the outage's page. It is now fixed when the source falls behind.
+- **Over the last window of the clock.** A source that returns for a second and dies again has almost nothing in it, and is tolerated. The window is now one of covered time. For the same reason a backlog that is older than every window does not advance it.
+- **By the rule's records alone.** `count()` of errors has none on a good day, so half a site could die unnoticed, and the scraper of `errors_total` has 1% of the records of `errors_total / requests_total`. So all records stand in, and sources are also weighed by metric.
+
+A moving average would take one number in place of eight buckets. But a server that had half the traffic and was drained a window ago would still have 27%.
+
+### A second holder of a name
+
+| Option | |
+|---|---|
+| Refuse it while the first is live | A restart after a kill waits out the first one's patience, and a cloned server's records are lost until someone names it |
+| The newcomer takes over, and the first gets its place back if it speaks | With three clones they displace each other for ever |
+| **Each process gets an entry, and one that began after another's last word is joined to it** | A new clone takes the place of a dead one |
+
+The first version also joined any young entry that fell silent to a live one, for a dead process whose last request arrives after its successor's first.
+`clones_that_all_restart_leave_no_entry_behind` and `a_source_that_only_ever_starts_lags` failed on that. Now only an entry whose whole life lies within 2 s of the other's start is dropped so.
+
+### Malformed and late lines
+
+"While they outnumber the records in a source's last 10 s" alone blinds a site for two strays a second between batches that come every 15 s, and for one bad line at night.
+Weighing them against the last good batch alone [had let one large batch hide a change of format for 52 s](bugs/strays-beside-rare-batches-blind-a-site.md). So that batch counts as 30 to 1,000 records.
+That and the 40% which stops a flap are two constants that the design meant to remove, and that stay.
+
+### The central list
+
+| Option | Cost in a calm fleet | |
+|---|---|---|
+| The list in a site's first report to each leader | none | About a megabyte at each takeover, when the line is busiest |
+| The list in the store's log | none | Each claim restates it, and must fit one request |
+| **A digest in each report, the list on demand, and a note in the store** | 6 bytes a report, of about 135 with its packet | No status rests on it. A wiped site is UNCERTAIN for a window anyway, which is time enough to hand the list back |
+
+The question travels as one of `explain` does, under the id 0, so a standby of b222729a relays it.
+
+### The past before the first input
+
+A gap for it would have to be unseen, which lets one new site make a comparison with last week UNCERTAIN for a week, or refused, which forbids nothing.
+So each report says since when the site has input, for as long as a rule looks further back, and the leader takes the earliest.
+
+## The oracle
+
+`gaps_lack_exactly_what_the_sources_have_not_delivered` keeps a bit for each tick that each of five uneven sources has delivered. It pauses and restarts them, with and without their state,
+and pauses and kills the site. At every tick it compares whether a rule may be SAFE, exactly, and how much the window lacks, to within 4% and 0.3 s, since shares come from eight buckets.
+`SEEDS=N` runs more than 40 seeds.
