@@ -116,6 +116,6 @@ async fn a_keyed_rule_is_not_safe_until_some_site_has_the_past_that_it_compares_
         cluster.get(Node::Coordinator(0), RULE).await.filter(|it| it["status"] == "SAFE")
     };
     let safe = wait_until("the first site has the past", PATIENCE, is_safe).await?;
-    assert!(safe["checked_through_tick"].as_u64() >= first.map(|tick| tick + 95), "{safe}");
+    assert!(safe["changed_at_unix_ms"].as_u64() >= first.map(|tick| tick * 100 + 10_000), "{safe}");
     Ok(())
 }

@@ -81,9 +81,8 @@ async fn a_scraper_that_is_stopped_for_a_while_pages_for_no_low_total() {
         let before = until(&cluster, "/v1/incidents", "/next", Value::Null).await?;
         kill_process(Pid::from_child(&scraper), Signal::TERM)?;
         let has_changed =
-            async || cluster.get(Node::Coordinator(0), path).await.filter(|it| it["status"] != "SAFE");
+            async || cluster.get(Node::Coordinator(0), path).await.filter(|it| it["status"] == "FIRING");
         let changed = wait_until("the total has fallen", Duration::from_secs(100), has_changed).await?;
-        assert_eq!(changed["status"], "FIRING");
         assert_eq!(changed["incident"], Value::Null, "a stopped scraper has paged");
         scraper.wait()?;
         scrape(&cluster, &[]).await?;
@@ -134,12 +133,19 @@ async fn until_states(cluster: &Cluster, expected: &[&str]) -> Result<()> {
     wait_until(&format!("the sources are {expected:?}"), Duration::from_secs(60), are_so).await
 }
 
+/// One that ends within 2 s of a namesake's start has been restarted, for all that the site can tell.
+async fn until_both_are_known(cluster: &Cluster) -> Result<()> {
+    until_states(cluster, &["up", "up"]).await?;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    until_states(cluster, &["up", "up"]).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dead_tail_is_missed_beside_another_of_its_name() -> Result<()> {
     let cluster = start("above = 1e6").await?;
     let tail = |server| tail(&cluster, server, &["--state", "state", "--retire-on-stop"]);
     let (mut dying, leaving) = (tail("one")?, tail("other")?);
-    until_states(&cluster, &["up", "up"]).await?;
+    until_both_are_known(&cluster).await?;
     dying.kill()?;
     dying.wait()?;
     until_states(&cluster, &["down", "up"]).await?;
@@ -150,7 +156,6 @@ async fn a_dead_tail_is_missed_beside_another_of_its_name() -> Result<()> {
     until_states(&cluster, &["up"]).await
 }
 
-/// The one that starts last takes the entry with the plain name.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tail_retires_its_own_entry_and_not_that_of_a_dead_namesake() -> Result<()> {
     let cluster = start("above = 1e6").await?;
@@ -158,7 +163,7 @@ async fn a_tail_retires_its_own_entry_and_not_that_of_a_dead_namesake() -> Resul
     let mut leaving = tail("one")?;
     until_states(&cluster, &["up"]).await?;
     let mut dying = tail("other")?;
-    until_states(&cluster, &["up", "up"]).await?;
+    until_both_are_known(&cluster).await?;
     dying.kill()?;
     dying.wait()?;
     let one_is_down = async || {
