@@ -46,13 +46,18 @@ pub(crate) fn time_to_store(bytes: usize) -> Duration {
 pub struct Client {
     replicas: Vec<safezone_net::Client>,
     failures: AtomicUsize,
+    end_incidents: bool,
 }
 
 impl Client {
     /// A client for the replicas in `--url`, which are separated by commas.
     pub fn new(args: &ClientArgs) -> anyhow::Result<Self> {
         let replicas = args.url.split(',').map(|url| ClientArgs { url: url.into(), ..args.clone() }.client());
-        Ok(Self { replicas: replicas.collect::<Result<_, _>>()?, failures: AtomicUsize::new(0) })
+        Ok(Self {
+            replicas: replicas.collect::<Result<_, _>>()?,
+            failures: AtomicUsize::new(0),
+            end_incidents: false,
+        })
     }
 
     /// Fetches one of the documents in [`crate::json`].
@@ -74,8 +79,18 @@ impl Client {
 
     /// Makes a file's rules the running ones, or only compares them.
     pub async fn apply(&self, source: &str, dry_run: bool) -> Result<Applied, ClientError> {
-        self.edit(|replica| replica.put(&format!("/v1/config?dry_run={dry_run}")).body(source.to_owned()))
-            .await
+        let path = format!("/v1/config?dry_run={dry_run}{}", self.consent());
+        self.edit(|replica| replica.put(&path).body(source.to_owned())).await
+    }
+
+    /// If `end_incidents`, its edits of the rules may leave a rule with no site although that has open incidents.
+    #[must_use]
+    pub fn ending_incidents(self, end_incidents: bool) -> Self {
+        Self { end_incidents, ..self }
+    }
+
+    fn consent(&self) -> &'static str {
+        if self.end_incidents { "&end_incidents=true" } else { "" }
     }
 
     /// Compares a file with a namespace's rules. Given the version that it `replaces`, it also applies the file, and is
@@ -87,7 +102,7 @@ impl Client {
         replaces: Option<u64>,
     ) -> Result<Applied, ClientError> {
         let namespace = namespace.map(|name| format!("&namespace={name}")).unwrap_or_default();
-        let path = format!("/v1/config?dry_run={}{namespace}", replaces.is_none());
+        let path = format!("/v1/config?dry_run={}{namespace}{}", replaces.is_none(), self.consent());
         let version = replaces.map_or("*".into(), |version| format!("\"{version}\""));
         self.edit(|replica| replica.put(&path).header(IF_MATCH, &version).body(source.to_owned())).await
     }
@@ -301,7 +316,7 @@ impl Events<'_> {
 
     /// Asks the replicas in turn, until one opens a stream or each has failed. One that is paused or cut off holds up no other.
     async fn connect(&mut self) -> Result<Option<Event>, ClientError> {
-        let (Client { replicas, failures }, after) = (self.client, self.after);
+        let (Client { replicas, failures, .. }, after) = (self.client, self.after);
         let ask = async |index: usize| {
             let mut request = replicas[index].get("/v1/events");
             if let Some(epoch) = after {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
+use safezone_protocol::LogId;
 use safezone_protocol::store::Fleet;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -20,18 +21,31 @@ const NAMES_MAX: usize = 1000;
 
 type Labels = BTreeMap<String, String>;
 
-/// When each was last refused, and its labels if it is to be admitted.
+struct Refused {
+    at: Instant,
+    /// Its log, if it has said which that is.
+    log: Option<LogId>,
+    /// Its labels, if it is to be admitted.
+    joins_with: Option<Labels>,
+}
+
+/// The last refusal of each.
 #[derive(Clone, Default)]
-pub struct RefusedSites(watch::Sender<BTreeMap<String, (Instant, Option<Labels>)>>);
+pub struct RefusedSites(watch::Sender<BTreeMap<String, Refused>>);
 
 impl RefusedSites {
-    pub fn note(&self, name: &str, joins_with: Option<Labels>) {
+    pub fn note(&self, name: &str, log: Option<LogId>, joins_with: Option<Labels>) {
         self.0.send_modify(|refused| {
-            refused.retain(|_, (at, _)| at.elapsed() < REMEMBERED);
+            refused.retain(|_, it| it.at.elapsed() < REMEMBERED);
             if refused.len() < NAMES_MAX {
-                refused.insert(name.to_owned(), (Instant::now(), joins_with));
+                refused.insert(name.to_owned(), Refused { at: Instant::now(), log, joins_with });
             }
         });
+    }
+
+    /// The log that a site had when it last tried, if that was lately.
+    pub fn log_of(&self, name: &str) -> Option<LogId> {
+        self.0.borrow().get(name).filter(|it| it.at.elapsed() < REMEMBERED)?.log
     }
 
     /// Those that are to be admitted, and have never been members.
@@ -39,8 +53,8 @@ impl RefusedSites {
         let ever_members: HashSet<_> = fleet.sites.iter().map(|site| &site.name).collect();
         let refused = self.0.borrow();
         let new =
-            refused.iter().filter(|(name, (at, _))| at.elapsed() < KNOCKING && !ever_members.contains(name));
-        new.filter_map(|(name, (_, labels))| Some((name.clone(), labels.clone()?))).collect()
+            refused.iter().filter(|(name, it)| it.at.elapsed() < KNOCKING && !ever_members.contains(name));
+        new.filter_map(|(name, it)| Some((name.clone(), it.joins_with.clone()?))).collect()
     }
 
     /// Those that were refused lately, and have not been added to the fleet since.
@@ -50,7 +64,7 @@ impl RefusedSites {
         let refused = self.0.borrow();
         let lately = refused
             .iter()
-            .filter(|(name, (at, _))| at.elapsed() < REMEMBERED && !members.contains(name.as_str()));
+            .filter(|(name, it)| it.at.elapsed() < REMEMBERED && !members.contains(name.as_str()));
         lately
             .map(|(name, _)| RefusedSite { name: name.clone(), retired: ever_members.contains(name) })
             .collect()

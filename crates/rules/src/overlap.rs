@@ -161,6 +161,10 @@ impl RuleSet {
             let Some(old) = deciding.get(&rule.name).filter(|old| old.fingerprint != rule.fingerprint) else {
                 continue;
             };
+            // An incident that opened under a key of the old version would page again under the new one's.
+            if rule.key_with_other_decimals_than(old).is_some() {
+                continue;
+            }
             let (nth, planned) = planned.get(&rule.name).copied().unwrap_or((outgoing.len() - 1, u64::MAX));
             let has_past = follows_from_sums(rule, old) || file.is_logged(rule, &outgoing[nth].fields);
             let fill_ticks = if has_past { 0 } else { rule.span_ticks().min(MAX_FILL_TICKS) };

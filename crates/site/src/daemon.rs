@@ -15,6 +15,7 @@ use safezone_ingest::Limits;
 use safezone_net::SecurityArgs;
 use safezone_net::http::Server;
 use safezone_net::link::{Dialer, Hello, Traffic};
+use safezone_protocol::LogId;
 use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 use tokio::runtime::Builder;
@@ -94,16 +95,18 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let security = args.security.load()?;
     let metrics = Metrics::register(&mut registry);
     let membership = crate::membership::open(&args.data);
-    let dialers = |url: &str, incarnation| -> Vec<Dialer> {
+    let dialers = |url: &str, incarnation, log| -> Vec<Dialer> {
         let dialer = |address| {
-            Dialer::new(&security, address, args.hello(url, incarnation), &traffic).noting(&membership)
+            Dialer::new(&security, address, args.hello(url, incarnation, log), &traffic).noting(&membership)
         };
         args.coordinators.iter().map(dialer).collect()
     };
     let rules = args.rules()?;
-    let seeders = if args.own_rules().is_none() { dialers("", None) } else { Vec::new() };
-    let (clock, running) = runtime
-        .block_on(join(clock::find_time(guess, dialers("", None)), seed::running_rules(&seeders, &rules)));
+    let seeders = if args.own_rules().is_none() { dialers("", None, None) } else { Vec::new() };
+    let (clock, running) = runtime.block_on(join(
+        clock::find_time(guess, dialers("", None, None)),
+        seed::running_rules(&seeders, &rules),
+    ));
     let is_reseeded = running.is_some();
     let mut writer = Writer::open(
         &args.data,
@@ -116,6 +119,8 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     .with_context(cannot_open)?;
     let shared = Arc::clone(&writer.shared);
     let has_records = crate::lock(&shared.core).sequencer.position() > 0;
+    // A copy of a directory that has no records is a new site like any other.
+    let log = has_records.then(|| crate::lock(&shared.core).sequencer.window().log());
     owner::claim(&args.data, &args.name, has_records).with_context(cannot_open)?;
     if is_reseeded && has_records {
         writer.replace_seed(shared.rules()).with_context(cannot_open)?;
@@ -125,7 +130,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let server = Server::bind(args.listen, &security)?.with_threads(threads);
     let url = args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
     anyhow::ensure!(
-        args.hello(&url, Some(u64::MAX)).fits(),
+        args.hello(&url, Some(u64::MAX), log).fits(),
         "--name, --advertise-url and --label are too long together"
     );
     tracing::info!(
@@ -140,7 +145,7 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     };
     let router =
         http::router(Arc::clone(&shared), &args.data, &security, registry, limits, membership.clone());
-    let dialers = |incarnation| dialers(&url, Some(incarnation));
+    let dialers = |incarnation| dialers(&url, Some(incarnation), log);
 
     let uplink_runtime = Builder::new_current_thread().enable_all().build()?;
     thread::scope(|scope| {
@@ -188,8 +193,13 @@ fn spawn<'scope, T: Send + 'scope>(
 }
 
 impl SiteArgs {
-    fn hello(&self, url: &str, incarnation: Option<u64>) -> Hello {
-        Hello { incarnation, labels: self.labels.iter().cloned().collect(), ..Hello::site(&self.name, url) }
+    fn hello(&self, url: &str, incarnation: Option<u64>, log: Option<LogId>) -> Hello {
+        Hello {
+            incarnation,
+            log,
+            labels: self.labels.iter().cloned().collect(),
+            ..Hello::site(&self.name, url)
+        }
     }
 
     /// Those of `--config`. A mistake there stops only a site that has no rules of its own.

@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, StatusCode, Uri};
 use safezone_net::http::ApiError;
 use safezone_net::{Permit, Scope, Token};
+use safezone_protocol::store::OpenIncidents;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -42,6 +43,14 @@ pub struct ApplyQuery {
     /// The namespace whose rules the file replaces. Without it that is `default`, unless the file is a whole configuration
     /// with headings for others.
     pub namespace: Option<String>,
+    /// Go ahead even if that leaves a rule with no site while it has open incidents. Their pages resolve.
+    #[serde(default)]
+    pub end_incidents: bool,
+}
+
+/// What `end_incidents` in a call says.
+pub fn open_incidents(end_incidents: bool) -> OpenIncidents {
+    if end_incidents { OpenIncidents::End } else { OpenIncidents::Keep }
 }
 
 fn is_dry_run(uri: &Uri) -> Result<bool, ApiError> {

@@ -11,12 +11,12 @@ use safezone_net::http::ApiError;
 use safezone_protocol::Edition;
 use safezone_protocol::TICK_MS;
 use safezone_protocol::coordinator::Coordinator;
-use safezone_protocol::store::{OfGroup, Rules, StateRow, Stored};
+use safezone_protocol::store::{OfGroup, OpenIncidents, Rules, StateRow, Stored};
 use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespace_of, namespaces_in};
 use safezone_rules::table::Limits;
 use safezone_rules::{Difference, Rule, RuleSet, split_source};
 
-use super::call::{ApplyQuery, Call};
+use super::call::{ApplyQuery, Call, open_incidents};
 use super::{Answer, Api, Shared, aside};
 use crate::json::{Applied, Config, Edit, RunningConfig, Subject, Switch};
 use crate::unmatched;
@@ -76,7 +76,7 @@ pub async fn apply(
             "the file is empty, so nothing was changed; to remove every rule and field, apply a file that has only a comment",
         ));
     }
-    let names_none = query.namespace.is_none();
+    let (names_none, incidents) = (query.namespace.is_none(), open_incidents(query.end_incidents));
     let namespace = namespace_to_replace(query.namespace, &source)?;
     call.needs(namespace.clone().map(Permit::Namespace))?;
     let asked = namespace.as_ref().filter(|it| *it != DEFAULT_NAMESPACE).map_or("", String::as_str);
@@ -121,7 +121,7 @@ pub async fn apply(
             );
             return Err(ApiError::new(StatusCode::PRECONDITION_FAILED, why));
         }
-        replace(api, stored, rules, call).await
+        replace(api, stored, rules, incidents, call).await
     };
     api.make(call, 0, change).await
 }
@@ -150,7 +150,13 @@ fn is_current(api: &Api, running: &Rules, version: u64, namespace: Option<&str>)
     version == running.version || api.replica.store.copy().config(version).is_some_and(is_alike)
 }
 
-async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> Result<Applied, ApiError> {
+async fn replace(
+    api: Arc<Api>,
+    before: Stored,
+    rules: RuleSet,
+    incidents: OpenIncidents,
+    call: Call,
+) -> Result<Applied, ApiError> {
     let (running, set) = (&before.rules, before.rules.set.clone());
     // A store that has lost edits may have `by` in another order than the sites, and theirs is the one to keep.
     // See `the_saved_rules_mend_a_store_that_began_with_by_in_another_order`.
@@ -174,9 +180,6 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
         Ok((rules.replacing(if is_behind { &rules } else { &set }, tick.0), rules, of_tables))
     };
     let (deciding, rules, of_tables) = aside(plan).await?;
-    if !is_behind {
-        check_keys_stay(&before, &rules).map_err(ApiError::bad_request)?;
-    }
     let already_running = running.set.file().source() == rules.source();
     let switches = switches(if already_running { &running.set } else { &deciding });
     let mut differences = running.set.file().diff(&rules);
@@ -184,7 +187,12 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
     differences.iter_mut().for_each(|it| it.needs_new_sums &= !later.contains(&it.subject));
     let version = running.version;
     if !already_running {
-        api.check_room(Stored { rules: Rules { version, set: deciding }, ..before.clone() }).await?;
+        api.check_edit(
+            &before,
+            Stored { rules: Rules { version, set: deciding }, ..before.clone() },
+            incidents,
+        )
+        .await?;
     }
     let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
     let warnings = [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules), of_tables];
@@ -197,7 +205,7 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
         let (wanted, announcer) = (rules.clone(), api.clone());
         // A switch may take the next version, so only the leader knows which this edit gets.
         let apply = move |machine: &mut Coordinator, now| {
-            let version = machine.apply_rules(now, wanted)?;
+            let version = machine.apply_rules(now, wanted, incidents)?;
             announcer.announce(Edit { version, ..edit });
             Ok(version)
         };
@@ -205,7 +213,7 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
         let done = |stored: &Stored| {
             stored.rules.version >= applied.version && stored.rules.set.file().source() == rules.source()
         };
-        api.stored(&before, done).await?;
+        api.stored_unless_refused(&before, done).await?;
     }
     let would_mend = |lost: Edition| {
         lost.digest == before.fleet.edition(tick, rules.digest(), before.tables.digest()).digest
@@ -220,29 +228,6 @@ async fn replace(api: Arc<Api>, before: Stored, rules: RuleSet, call: Call) -> R
         );
     }
     Ok(applied)
-}
-
-/// Refuses other `decimals` for the keys of a rule with open pages. A page is known by its key, so each would end and come again.
-fn check_keys_stay(before: &Stored, rules: &RuleSet) -> Result<(), String> {
-    for edited in rules.rules() {
-        let respelled = |set: &RuleSet| {
-            edited.key_with_other_decimals_than(set.rules().iter().find(|rule| rule.name == edited.name)?)
-        };
-        // While an earlier version decides, an edit may go back to its decimals, or keep those that are coming.
-        let Some(field) = respelled(&before.rules.set).and(respelled(before.rules.set.file())) else {
-            continue;
-        };
-        let is_open = |row: &&StateRow| row.state().is_some_and(|state| state.incident.is_some());
-        let (name, count) = (&edited.name, before.alerts.of_rule(&edited.name).filter(is_open).count());
-        let incidents = if count == 1 { "incident" } else { "incidents" };
-        if count > 0 {
-            return Err(format!(
-                "other `decimals` for {field} would page {count} open {incidents} of {name} again, under new keys; \
-                 wait until none is open, or rename the rule to accept that"
-            ));
-        }
-    }
-    Ok(())
 }
 
 /// A warning for each rule whose edit makes some alert wait out its `for` from the start again.

@@ -129,9 +129,13 @@ pub struct FleetChange {
     pub add: Vec<String>,
     /// The sites that leave.
     pub retire: Vec<String>,
+    /// For each site, its new name. It stays the same site, with its labels, its log and its part in any incident. The rest of the
+    /// change goes by the new names.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub rename: BTreeMap<String, String>,
     /// For each site, the labels to set. Null removes a label.
     pub label: BTreeMap<String, BTreeMap<String, Option<String>>>,
-    /// Confirms labels that leave a rule with no site while it has open incidents. Those end.
+    /// Confirms a change that leaves a rule with no site while it has open incidents. Those end.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub end_incidents: bool,
     /// For each site, the maintenance that begins now. Null ends it.
@@ -140,7 +144,7 @@ pub struct FleetChange {
     /// The sites whose lost input is given up, so that their rules can be SAFE without it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub accept_loss: Vec<String>,
-    /// Makes the fleet that of an earlier answer to `GET /v1/sites`, and retires any other site. It goes with no other change.
+    /// Makes the fleet that of an earlier answer to `GET /v1/sites`, and retires any other site. It goes with nothing but `end_incidents`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restore: Option<SavedFleet>,
 }

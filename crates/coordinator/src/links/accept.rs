@@ -139,14 +139,16 @@ impl Acceptor {
     }
 
     fn greet_stranger(&self, incoming: Incoming) {
-        let Hello { name, labels, .. } = &incoming.hello;
+        let Hello { name, labels, log, .. } = &incoming.hello;
         let may_join = self.admits_sites && self.fleet.sites.iter().all(|site| site.name != *name);
-        let (joins_with, advice) = match may_join.then(|| membership::check_newcomer(name, labels)) {
-            None => (None, format!("add it with `safezone sites add {name}`")),
-            Some(Err(mistake)) => (None, mistake.to_string()),
-            Some(Ok(())) => (Some(labels.clone()), "the leader will add it".into()),
+        let checked = membership::check_log(name, *log, &self.fleet, &self.store.stored().marks)
+            .and_then(|()| may_join.then(|| membership::check_newcomer(name, labels)).transpose());
+        let (joins_with, advice) = match checked {
+            Ok(None) => (None, format!("add it with `safezone sites add {name}`")),
+            Ok(Some(())) => (Some(labels.clone()), "the leader will add it".into()),
+            Err(mistake) => (None, mistake.to_string()),
         };
-        self.refused.note(name, joins_with);
+        self.refused.note(name, *log, joins_with);
         tokio::spawn(incoming.refuse_stranger(advice));
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use safezone_protocol::store::{Maintenance, Stored};
+use safezone_protocol::store::{Maintenance, OpenIncidents, Stored};
 use safezone_protocol::{SiteId, Term};
 use safezone_simnet::Node;
 
@@ -90,7 +90,7 @@ impl World<'_> {
         match edit {
             Edit::ApplyRules => {
                 let rules = self.outside.configs.0[self.outside.record.configs.len()].clone();
-                return process.machine.apply_rules(now, rules).ok().map(drop);
+                return process.machine.apply_rules(now, rules, OpenIncidents::End).ok().map(drop);
             }
             Edit::Row(key, cells) => {
                 return process.machine.apply_tables(rows::with_rows(&stored.tables, [(&key, &cells)])).ok();
@@ -107,7 +107,7 @@ impl World<'_> {
                     Some(Maintenance { until_unix_ms, reason: String::new() });
             }
         }
-        process.machine.apply_fleet(now, Arc::new(fleet)).ok()
+        process.machine.apply_fleet(Arc::new(fleet), OpenIncidents::End).ok()
     }
 
     fn finish_edit(&mut self, edit: Edit, asked_ms: u64, stored: &Stored) {

@@ -10,7 +10,7 @@ use std::fmt;
 
 use safezone_protocol::message::Lane;
 use safezone_protocol::wire::{VERSION, WireError};
-use safezone_protocol::{Edition, Tick};
+use safezone_protocol::{Edition, LogId, Tick};
 
 use super::LinkError;
 
@@ -85,6 +85,8 @@ pub struct Hello {
     pub was_turned_away: bool,
     /// The digest of a site's rules, if it wants no link and only asks for the running ones.
     pub asks_with_rules: Option<u64>,
+    /// A site's log as its process started, if that had records. That shows a new name to be an old site's.
+    pub log: Option<LogId>,
     /// Which of a coordinator's links to another this is.
     pub lane: Lane,
 }
@@ -101,6 +103,7 @@ impl Hello {
             edition: None,
             was_turned_away: false,
             asks_with_rules: None,
+            log: None,
             lane: Lane::MAIN,
         }
     }
@@ -116,6 +119,7 @@ impl Hello {
             edition: None,
             was_turned_away: false,
             asks_with_rules: None,
+            log: None,
             lane: Lane::MAIN,
         }
     }
@@ -126,25 +130,23 @@ impl Hello {
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        let incarnation = self.incarnation.map(|it| format!("{it:x}")).unwrap_or_default();
+        const FIRST_LINES: usize = 3;
+        let hex = |number: Option<u64>| number.map(|it| format!("{it:x}")).unwrap_or_default();
         let labels = Vec::from_iter(self.labels.iter().map(|(name, value)| format!("{name}={value}")));
-        let labels = match self.edition {
-            Some(Edition { since, digest, members, labels: of_labels }) => {
-                let flag = u8::from(self.was_turned_away);
-                format!("\n{}\n{:x} {digest:x} {members:x} {of_labels:x} {flag}", labels.join("\t"), since.0)
-            }
-            None if labels.is_empty() => String::new(),
-            None => format!("\n{}", labels.join("\t")),
-        };
-        let mut text =
-            format!("{}\n{}\n{incarnation}{labels}", self.name, self.url.as_deref().unwrap_or_default());
-        if let Some(digest) = self.asks_with_rules {
-            const EARLIER_LINES: usize = 5;
-            text += &format!(
-                "{}{digest:x}",
-                "\n".repeat(EARLIER_LINES.saturating_sub(text.matches('\n').count()))
-            );
-        }
+        let edition = self.edition.map(|Edition { since, digest, members, labels }| {
+            format!("{:x} {digest:x} {members:x} {labels:x} {}", since.0, u8::from(self.was_turned_away))
+        });
+        let lines = [
+            self.name.clone(),
+            self.url.clone().unwrap_or_default(),
+            hex(self.incarnation),
+            labels.join("\t"),
+            edition.unwrap_or_default(),
+            hex(self.asks_with_rules),
+            hex(self.log.map(|log| log.0)),
+        ];
+        let count = lines.iter().rposition(|line| !line.is_empty()).map_or(0, |last| last + 1);
+        let text = lines[..count.max(FIRST_LINES)].join("\n");
         [MAGIC, &VERSION.to_be_bytes(), &[self.role as u8 + self.lane.0], text.as_bytes()].concat()
     }
 
@@ -180,6 +182,7 @@ impl Hello {
             edition,
             was_turned_away: was_turned_away == Some(true),
             asks_with_rules: line().and_then(|digest| u64::from_str_radix(digest, 16).ok()),
+            log: line().and_then(|log| u64::from_str_radix(log, 16).ok()).map(LogId),
             lane,
         })
     }
@@ -202,7 +205,7 @@ mod tests {
         let site =
             Hello { incarnation: Some(u64::MAX), labels, ..Hello::site("site-7", "http://127.0.0.1:9100") };
         let edition = Some(Edition { since: Tick(7), digest: u64::MAX, members: 1, labels: 2 });
-        let outsider = Hello { edition, was_turned_away: true, ..Hello::site("a", "b") };
+        let outsider = Hello { edition, was_turned_away: true, log: Some(LogId(9)), ..Hello::site("a", "b") };
         let newcomer = Hello { asks_with_rules: Some(7), ..site.clone() };
         for hello in [site, outsider, newcomer, Hello::peer("coordinator-1")] {
             assert_eq!(Hello::decode(&hello.encode()).unwrap(), hello);

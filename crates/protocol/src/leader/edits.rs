@@ -8,7 +8,7 @@ use super::Leader;
 use super::reconcile::{After, Before, Setting, reconcile};
 use super::rules::Monitored;
 use crate::renumbering::Renumbering;
-use crate::store::{Fleet, Rules};
+use crate::store::{EditCheck, Fleet, OpenIncidents, Refusal, Rules};
 use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS, PATIENCE_MS, Schedule};
 use crate::{Now, TICK_MS, Tick};
 
@@ -26,6 +26,11 @@ pub(super) struct Edits {
     /// When those may be sent, on the steady clock.
     rules_due_ms: u64,
     fleet: Option<Arc<Fleet>>,
+    /// What the operator has said of the last of those, and why that was refused, if it was.
+    incidents: OpenIncidents,
+    refusal: Option<Refusal>,
+    /// Whether the edit that is being stored would have been refused had some incident been open.
+    forbids_incidents: bool,
     /// The last version of the rules that was given out.
     version: u64,
     /// When the last fleet was sent to the store, and when the next may be, on the steady clock.
@@ -55,15 +60,38 @@ impl Edits {
 }
 
 impl Leader {
-    pub fn apply_rules(&mut self, now: Now, set: Arc<RuleSet>) -> u64 {
+    pub fn apply_rules(&mut self, now: Now, set: Arc<RuleSet>, incidents: OpenIncidents) -> u64 {
+        (self.edits.incidents, self.edits.refusal) = (incidents, None);
         self.edits.version += 1;
         self.edits.rules_due_ms = now.steady_ms + self.wait_for_beat_ms(now, &set);
         self.edits.rules = Some(Rules { version: self.edits.version, set });
         self.edits.version
     }
 
-    pub fn apply_fleet(&mut self, fleet: Arc<Fleet>) {
+    pub fn apply_fleet(&mut self, fleet: Arc<Fleet>, incidents: OpenIncidents) {
+        (self.edits.incidents, self.edits.refusal) = (incidents, None);
         self.edits.fleet = Some(fleet);
+    }
+
+    pub fn refusal(&self) -> Option<&Refusal> {
+        self.edits.refusal.as_ref()
+    }
+
+    /// Nothing is decided for a fleet that the store may have replaced, and every rule is cut anew once that is known. Nor may an
+    /// incident open between an edit's check and its commit.
+    pub(super) fn may_judge(&self) -> bool {
+        !self.publisher.is_changing_fleet() && !self.edits.forbids_incidents
+    }
+
+    /// Whether these may go into the next commit. A store that has lost edits is put back in parts, which need not suit each other.
+    fn passes_check(&mut self, rules: &Arc<RuleSet>, fleet: &Fleet) -> bool {
+        if self.publisher.lineage().lost.is_some() {
+            return true;
+        }
+        let check = EditCheck::new((&self.rules.set, &self.fleet), (rules, fleet), self.edits.incidents);
+        let outcome = check.allows(&self.saved);
+        self.edits.forbids_incidents |= outcome.is_ok() && check.depends_on_incidents();
+        outcome.map_err(|refusal| self.edits.refusal = Some(refusal)).is_ok()
     }
 
     /// Sends the store the edits that are due, one commit of them at a time.
@@ -74,8 +102,11 @@ impl Leader {
         if self.publisher.has_edit() || !self.make_way_for_edit(now) {
             return;
         }
-        if let Some(fleet) = self.edits.fleet.take_if(|_| now.steady_ms >= self.edits.fleet_due_ms) {
-            self.edits.fleet_sent_ms = now.steady_ms;
+        let mut next_fleet = self.fleet.clone();
+        if let Some(fleet) = self.edits.fleet.take_if(|_| now.steady_ms >= self.edits.fleet_due_ms)
+            && self.passes_check(&self.rules.set.clone(), &fleet)
+        {
+            (self.edits.fleet_sent_ms, next_fleet) = (now.steady_ms, fleet.clone());
             self.publisher.set_fleet(fleet);
         }
         if let Some(set) = self.due_switch(now) {
@@ -86,7 +117,10 @@ impl Leader {
         if let Some(Rules { version, set }) = self.edits.rules.take_if(|_| are_due) {
             // Sites do not run the rules of a store that has lost edits, so those cannot go on deciding.
             let running = if self.sites.is_store_behind() { set.file() } else { &self.rules.set };
-            self.store_rules(now, Rules { version, set: set.replacing(running, now.tick().0) });
+            let set = set.replacing(running, now.tick().0);
+            if self.passes_check(&set, &next_fleet) {
+                self.store_rules(now, Rules { version, set });
+            }
         }
     }
 
@@ -154,6 +188,7 @@ impl Leader {
         may_go_on: bool,
     ) {
         self.finish_steps(now);
+        self.edits.forbids_incidents = false;
         // Edits in a row leave large rounds as much time as they take from them.
         let near_ms = self.edits.near_since_ms.take().map_or(0, |since_ms| now.steady_ms - since_ms);
         self.edits.rounds_until_ms = now.steady_ms + near_ms.min(PATIENCE_MS) + 1;

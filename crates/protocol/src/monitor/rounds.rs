@@ -55,10 +55,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 self.keys.watch(slot, None).reconsider(|_| {});
             }
         }
-        if scope.members.is_empty()
-            && scope.site_ahead().is_none()
-            && scope.is_retired(self.rule(), self.subject.lease_ms)
-        {
+        if scope.members.is_empty() && scope.site_ahead().is_none() {
             self.keys.change_all(|_, watch| watch.alert.end(ended, &Uncounted::default()));
         }
         if doubt.is_some() {

@@ -129,9 +129,9 @@ impl World {
                         (self.clocks(Node::Coordinator(id)), self.runs(Node::Coordinator(id)));
                     let replica = self.replicas.get_mut(&id).filter(|_| runs);
                     // All but the leader refuse.
-                    replica
-                        .into_iter()
-                        .for_each(|replica| _ = replica.machine.apply_rules(machine, edited.clone()));
+                    replica.into_iter().for_each(|replica| {
+                        _ = replica.machine.apply_rules(machine, edited.clone(), Default::default())
+                    });
                 }
             }
             Fault::StoreWiped => {

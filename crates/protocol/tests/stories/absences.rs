@@ -1,6 +1,5 @@
 //! Input that cannot be seen neither opens nor ends a page.
 
-use safezone_protocol::coordinator::STEP_MS;
 use safezone_protocol::store::{Maintenance, Stored};
 use safezone_protocol::{Caveat, Gaps};
 
@@ -289,132 +288,6 @@ fn a_silent_key_is_remembered_until_its_page_is_due() {
     let ticks =
         |options| with_a_customer_of_one_site(options).rules().rules()[0].key_limits.forget_after_ticks;
     assert_eq!(["for = '1h'", "for = '30m'"].map(ticks), [72_200, 36_000]);
-}
-
-#[test]
-fn a_page_ends_when_its_rules_last_site_is_retired() {
-    for config in configs("sites = \"region == 'eu'\"") {
-        let mut stage = Stage::with_config(1, &config);
-        stage.run(3_000);
-        stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "eu".into()));
-        set_failing(&mut stage, 1, true);
-        stage.run(10_000);
-        stage.edit_fleet(|fleet| fleet.sites[1].retired = true);
-        stage.run(3_000);
-        assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open: {config}");
-    }
-}
-
-#[test]
-fn a_page_ends_when_its_rules_last_site_is_relabelled() {
-    assert_page_ends_with_a_label(true);
-}
-
-/// See journal/bugs/page-outlives-its-rules-last-site.md.
-#[test]
-#[should_panic(expected = "the page is still open")]
-fn a_page_ends_when_its_rules_last_site_is_relabelled_unconfirmed() {
-    assert_page_ends_with_a_label(false);
-}
-
-#[test]
-fn a_label_that_was_once_confirmed_lets_no_later_edit_of_a_rule_resolve_its_page() {
-    for config in configs("sites = \"region == 'us'\"") {
-        let mut stage = Stage::with_config(1, &config);
-        for region in ["eu", "us"] {
-            stage.run(3_000);
-            stage.edit_fleet(|fleet| {
-                fleet.sites[1].labels.insert("region".into(), region.into());
-                fleet.ends_incidents = true;
-            });
-        }
-        set_failing(&mut stage, 1, true);
-        stage.run(15_000);
-        assert_eq!(told(&stage), ["firing"], "{config}");
-        stage.apply_rules(&config.replace("'us'", "'eu'"));
-        stage.run(10_000);
-        assert_eq!(told(&stage), ["firing"], "{config}");
-    }
-}
-
-#[test]
-fn a_retirement_lets_no_later_edit_of_a_rule_resolve_its_page() {
-    for config in configs("sites = \"region == 'us'\"") {
-        let mut stage = Stage::with_config(1, &config);
-        for (site, region) in [(0, "eu"), (1, "us")] {
-            stage.run(3_000);
-            stage.edit_fleet(|fleet| _ = fleet.sites[site].labels.insert("region".into(), region.into()));
-        }
-        stage.run(3_000);
-        stage.edit_fleet(|fleet| fleet.sites[0].retired = true);
-        set_failing(&mut stage, 1, true);
-        stage.run(15_000);
-        assert_eq!(told(&stage), ["firing"], "{config}");
-        stage.apply_rules(&config.replace("'us'", "'eu'"));
-        stage.run(10_000);
-        assert_eq!(told(&stage), ["firing"], "the edit has resolved it: {config}");
-    }
-}
-
-#[test]
-fn a_confirmed_label_ends_its_page_although_nobody_leads_for_a_lease_after_it() {
-    for config in configs("sites = \"region == 'eu'\"") {
-        let mut stage = Stage::with_config(1, &config);
-        stage.run(3_000);
-        stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "eu".into()));
-        set_failing(&mut stage, 1, true);
-        stage.run(10_000);
-        stage.edit_fleet(|fleet| {
-            fleet.sites[1].labels.insert("region".into(), "us".into());
-            fleet.ends_incidents = true;
-        });
-        while !stage.back_up().fleet.ends_incidents {
-            stage.run(STEP_MS);
-        }
-        for (claim_ms, pages) in [(60_000, &["firing"][..]), (0, &["firing", "resolved"])] {
-            stage.claim_ms = claim_ms;
-            stage.restore(stage.back_up());
-            stage.run(15_000);
-            assert_eq!(told(&stage), pages, "{config}");
-        }
-    }
-}
-
-fn assert_page_ends_with_a_label(is_confirmed: bool) {
-    for config in configs("sites = \"region == 'eu'\"") {
-        let mut stage = Stage::with_config(1, &config);
-        stage.run(3_000);
-        stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "eu".into()));
-        set_failing(&mut stage, 1, true);
-        stage.run(10_000);
-        assert_eq!(told(&stage), ["firing"], "{config}");
-        stage.edit_fleet(|fleet| {
-            fleet.sites[1].labels.insert("region".into(), "us".into());
-            fleet.ends_incidents = is_confirmed;
-        });
-        stage.run(if is_confirmed { 3_000 } else { 150_000 });
-        assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open: {config}");
-    }
-}
-
-#[test]
-fn a_mistyped_label_resolves_nothing_although_a_site_was_once_retired() {
-    for config in configs("sites = \"region == 'eu'\"") {
-        let mut stage = Stage::with_config(1, &config);
-        let label = |stage: &mut Stage, site: usize, region: &str| {
-            stage.edit_fleet(|fleet| _ = fleet.sites[site].labels.insert("region".into(), region.into()));
-            stage.run(3_000);
-        };
-        stage.run(3_000);
-        label(&mut stage, 1, "eu");
-        label(&mut stage, 2, "eu");
-        stage.edit_fleet(|fleet| fleet.sites[2].retired = true);
-        set_failing(&mut stage, 1, true);
-        stage.run(10_000);
-        label(&mut stage, 1, "ue");
-        label(&mut stage, 1, "eu");
-        assert_eq!(told(&stage), ["firing"], "{config}");
-    }
 }
 
 #[test]
@@ -846,26 +719,6 @@ fn an_outage_everywhere_pages_once_although_its_largest_site_leaves_before_the_o
     set_totals(&mut stage, [900, 200, 200]);
     stage.run(3_000);
     assert_eq!(told(&stage), ["firing"], "it has paged again");
-}
-
-/// See journal/bugs/page-outlives-its-rules-last-site.md.
-#[test]
-#[should_panic(expected = "the page is still open")]
-fn a_page_ends_whose_site_was_retired_while_its_rule_was_mistyped() {
-    let [config, ..] = configs("sites = \"region == 'eu'\"");
-    let mut stage = Stage::with_config(1, &config);
-    stage.run(3_000);
-    stage.edit_fleet(|fleet| _ = fleet.sites[1].labels.insert("region".into(), "eu".into()));
-    set_failing(&mut stage, 1, true);
-    stage.run(10_000);
-    stage.apply_rules(&config.replace("'eu'", "'ue'"));
-    stage.run(3_000);
-    stage.edit_fleet(|fleet| fleet.sites[1].retired = true);
-    stage.run(15_000);
-    assert_eq!(told(&stage), ["firing"]);
-    stage.apply_rules(&config);
-    stage.run(15_000);
-    assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open");
 }
 
 /// See journal/bugs/takeover-just-after-a-restart-pages.md.

@@ -164,23 +164,3 @@ fn a_switch_that_the_store_has_lost_is_not_put_off() {
         (0, 0, None)
     );
 }
-
-/// An edit of a key's `decimals` is refused while a page is open, but this one opens later. See journal/bugs/new-decimals-of-a-key-page-again.md.
-#[test]
-#[should_panic(expected = "one failure has paged twice")]
-fn a_key_that_fails_while_its_new_decimals_wait_for_their_switch_pages_once() {
-    let rules = |decimals| {
-        let fields =
-            format!("status.type = 'number'\ncustomer = {{ type = 'number', decimals = {decimals} }}");
-        format!("window = '20s'\n[fields]\n{fields}\n[[rule]]\nname = 'errors'\nby = ['customer']\n{ERRORS}")
-    };
-    let mut stage = Stage::with_config(1, &rules(1));
-    stage.run(15_000);
-    stage.apply_rules(&rules(2));
-    stage.run(5_000);
-    stage.set(0, "1.5", FAILING);
-    run_past_the_switch(&mut stage);
-    let pages = open_pages(&stage);
-    assert_eq!(pages[0], "1.5");
-    assert_eq!(pages.len(), 1, "one failure has paged twice: {pages:?}");
-}

@@ -5,6 +5,7 @@
 
 mod absences;
 mod deferred_replies;
+mod edit_checks;
 mod edit_costs;
 mod edits_during_faults;
 mod edits_in_a_row;

@@ -220,60 +220,6 @@ fn a_rule_stays_blind_while_its_records_without_a_field_move_between_regions() {
     assert_eq!(changes(&stage.run(13_000)).last().unwrap(), "SAFE");
 }
 
-/// What becomes of the alerts of a rule by region when it loses every site at 8 s, and has them again at 30 s.
-fn lose_every_site(stage: &mut Stage, meanwhile: impl FnOnce(&mut Stage)) -> Vec<String> {
-    stage.run_to(8.0);
-    stage.edit_fleet(|fleet| fleet.sites.iter_mut().for_each(|site| site.labels.clear()));
-    let mut blind = changes(&stage.run_to(15.0));
-    stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("rack".into(), "7".into()));
-    meanwhile(stage);
-    blind.extend(changes(&stage.run_to(30.0)));
-    assert!(!blind.is_empty() && blind.iter().all(|it| it.ends_with("UNCERTAIN (NoSites)")), "{blind:?}");
-    stage.edit_fleet(|fleet| (0..3).for_each(|site| label(fleet, site, ["eu", "eu", "us"][site])));
-    changes(&stage.run_to(33.0))
-}
-
-#[test]
-fn a_rule_that_has_lost_every_site_resolves_no_region() {
-    for (has_recovered, status) in [(false, "FIRING"), (true, "SAFE")] {
-        // Only an alert that has gone on through the gap fires again at once.
-        let mut stage = with_regions("by = ['site.region']\nfor = '1s'");
-        let calm = std::mem::replace(&mut stage.windows[2], SKEWED);
-        let back = lose_every_site(&mut stage, |stage| {
-            stage.windows[2] = if has_recovered { calm } else { SKEWED };
-        });
-        let own = Vec::from_iter(back.into_iter().filter(|it| it.starts_with(US)));
-        assert_eq!(own, [format!("{US} {status}")]);
-    }
-}
-
-#[test]
-fn a_rule_that_has_lost_every_site_resolves_no_key_of_a_region() {
-    for (has_recovered, status) in [(false, "FIRING"), (true, "SAFE")] {
-        let config = format!("{KEYED_CONFIG}{ERRORS}").replace("\"customer\"]", "'customer', 'site.region']");
-        let mut stage = Stage::with_config(1, &config);
-        stage.run_to(2.0);
-        stage.edit_fleet(|fleet| (0..3).for_each(|site| label(fleet, site, ["eu", "eu", "us"][site])));
-        stage.set(2, "acme", FAILING);
-        let back = lose_every_site(&mut stage, |stage| {
-            stage.set(2, "acme", if has_recovered { [FAILING[0], 0] } else { FAILING });
-        });
-        let own = Vec::from_iter(back.into_iter().filter(|it| it.contains("acme")));
-        assert!(own.len() == 1 && own[0].ends_with(status), "{own:?}");
-    }
-}
-
-#[test]
-fn a_region_is_resolved_once_its_rule_has_sites_again_and_none_is_in_it() {
-    let mut stage = with_regions("by = ['site.region']");
-    stage.windows[2] = SKEWED;
-    stage.run_to(8.0);
-    stage.edit_fleet(|fleet| fleet.sites.iter_mut().for_each(|site| site.labels.clear()));
-    stage.run_to(15.0);
-    stage.edit_fleet(|fleet| label(fleet, 0, "eu"));
-    assert!(changes(&stage.run_to(18.0)).contains(&format!("{US} SAFE")));
-}
-
 fn sites_behind_the_rules_safe(stage: &Stage) -> Vec<String> {
     let own = stage.changes.iter().rfind(|it| it.group.is_empty()).unwrap();
     assert!(matches!(own.status, safezone_protocol::Status::Safe(_)));

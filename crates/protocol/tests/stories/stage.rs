@@ -9,7 +9,7 @@ use safezone_protocol::advice::{Advice, Advise, Adviser, Situation};
 use safezone_protocol::coordinator::{self, Coordinator, STEP_MS};
 use safezone_protocol::message::{FromSite, PeerMessage, Report, ToSite};
 use safezone_protocol::site::{self, Boot, Site};
-use safezone_protocol::store::{AlertState, Fleet, Reply, Request, Rules, Stored};
+use safezone_protocol::store::{AlertState, Fleet, OpenIncidents, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
     AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, FleetId, Gap, GapKind, Gaps, Group,
@@ -175,12 +175,16 @@ pub struct Stage {
     pub held_up: Option<usize>,
     /// A site that seals no ticks. Those that it has missed are skipped.
     pub stalled: Option<usize>,
+    /// What the operator says with each edit.
+    pub open_incidents: OpenIncidents,
     /// Alters each report of the last site.
     pub forgery: Option<fn(&mut Report)>,
     /// How long the store takes to answer a claim.
     pub claim_ms: u64,
     /// How long it takes to answer a commit, for each change in that.
     pub change_ms: u64,
+    /// How much longer it takes if that has rules or a fleet.
+    pub edit_ms: u64,
     /// How often a site has switched to other rules.
     pub installs: usize,
     /// The epoch and the edition on each site's disk.
@@ -293,9 +297,11 @@ impl Stage {
             lost_reports: [0; 3],
             held_up: None,
             stalled: None,
+            open_incidents: OpenIncidents::Keep,
             forgery: None,
             claim_ms: 0,
             change_ms: 0,
+            edit_ms: 0,
             installs: 0,
             witnessed: Default::default(),
             editions: Default::default(),
@@ -404,7 +410,8 @@ impl Stage {
 
     pub fn apply_rules_at(&mut self, id: usize, config: &str) {
         let now = self.now().on_a_right_clock();
-        self.coordinators[id].apply_rules(now, Arc::new(RuleSet::parse(config).unwrap())).unwrap();
+        let rules = Arc::new(RuleSet::parse(config).unwrap());
+        self.coordinators[id].apply_rules(now, rules, self.open_incidents).unwrap();
     }
 
     /// The store has an election, in which it could have lost records.
@@ -596,8 +603,7 @@ impl Stage {
     pub fn edit_fleet(&mut self, edit: impl FnOnce(&mut Fleet)) {
         let mut fleet = Fleet { version: self.store.fleet.version + 1, ..Fleet::clone(&self.store.fleet) };
         edit(&mut fleet);
-        let (leader, now) = self.first();
-        leader.apply_fleet(now, Arc::new(fleet)).unwrap();
+        self.coordinators[0].apply_fleet(Arc::new(fleet), self.open_incidents).unwrap();
     }
 
     fn seal(&mut self, now: Now, tick: Tick) {
@@ -783,7 +789,11 @@ impl Stage {
                         let due_ms = now.steady_ms
                             + match &request {
                                 Request::Claim { .. } => self.claim_ms,
-                                Request::Commit(commit) => self.change_ms * commit.changes.len() as u64,
+                                Request::Commit(commit) => {
+                                    let is_edit = commit.rules.is_some() || commit.fleet.is_some();
+                                    self.change_ms * commit.changes.len() as u64
+                                        + self.edit_ms * u64::from(is_edit)
+                                }
                                 Request::Abandon => 0,
                             };
                         let reply = self.transact(id, request);

@@ -4,6 +4,7 @@ mod audit;
 mod backtest;
 mod certs;
 mod completions;
+mod consent;
 mod coordinator;
 mod demo;
 mod explain;

@@ -9,11 +9,12 @@ use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::{FleetChange, InputState, Leave, Rule, Rules, Site, Sites, State};
 use safezone_net::ClientArgs;
 
+use super::consent::Consent;
 use crate::print::{self, or_dash};
 
 const IDLE_WORTH_A_REMARK_MS: u64 = 10_000;
 
-/// List, add, label and retire sites while the fleet runs
+/// List, add, rename, label and retire sites while the fleet runs
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -28,6 +29,8 @@ enum Action {
     Add(Named),
     /// Take sites out of the fleet. Their records stop counting at once
     Retire(Named),
+    /// Give a site a new name. It stays the same site, so an incident there does not page again. Restart it under that name too
+    Rename(Renaming),
     /// Set labels of a site, by which rules select and group sites
     Label(Labels),
     /// Let sites be away for a time without making any rule UNCERTAIN. They still count whenever they can be reached
@@ -43,6 +46,20 @@ struct Saved {
     /// What `safezone sites list --json` printed
     file: PathBuf,
     #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Renaming {
+    /// The name that it has
+    old: String,
+    /// The name that it is to have
+    new: String,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
     common: Common,
 }
 
@@ -53,9 +70,8 @@ struct Labels {
     /// Such as region=eu. An empty value removes the label, and labels that are not named stay
     #[arg(required = true, value_name = "LABEL=VALUE", value_parser = parse_label)]
     labels: Vec<(String, Option<String>)>,
-    /// Go ahead even if that leaves a rule with no site while it has open incidents. Their pages resolve
-    #[arg(long)]
-    end_incidents: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     common: Common,
 }
@@ -102,7 +118,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::runtime::block_on(async {
         match args.action {
             Action::List(common) => list(&common).await,
-            Action::Restore(Saved { file, common }) => change(&common, restoring(&file)?).await,
+            Action::Restore(Saved { file, consent, common }) => {
+                change(&common, restoring(&file, consent)?).await
+            }
+            Action::Rename(Renaming { old, new, consent: Consent { end_incidents }, common }) => {
+                change(
+                    &common,
+                    FleetChange { rename: [(old, new)].into(), end_incidents, ..FleetChange::default() },
+                )
+                .await
+            }
             Action::Add(Named { names, common }) => {
                 change(&common, FleetChange { add: names, ..FleetChange::default() }).await
             }
@@ -112,7 +137,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Action::AcceptLoss(Named { names, common }) => {
                 change(&common, FleetChange { accept_loss: names, ..FleetChange::default() }).await
             }
-            Action::Label(Labels { name, labels, end_incidents, common }) => {
+            Action::Label(Labels { name, labels, consent: Consent { end_incidents }, common }) => {
                 let label = [(name, labels.into_iter().collect())].into();
                 change(&common, FleetChange { label, end_incidents, ..FleetChange::default() }).await
             }
@@ -133,10 +158,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// The edit that makes the fleet that of a saved list.
-pub fn restoring(file: &Path) -> anyhow::Result<FleetChange> {
+pub fn restoring(file: &Path, Consent { end_incidents }: Consent) -> anyhow::Result<FleetChange> {
     let saved = serde_json::from_str(&crate::files::read(file)?)
         .with_context(|| format!("{} is not what `safezone sites list --json` prints", file.display()))?;
-    Ok(FleetChange { restore: Some(saved), ..FleetChange::default() })
+    Ok(FleetChange { restore: Some(saved), end_incidents, ..FleetChange::default() })
 }
 
 async fn warn_of_open_alerts(common: &Common) -> anyhow::Result<()> {

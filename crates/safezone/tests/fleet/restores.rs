@@ -27,6 +27,14 @@ pub fn follow_the_runbook(cluster: &Cluster, words: &str, prelude: &str) {
     assert!(bash.env("ETCDCTL_ENDPOINTS", cluster.urls(Role::Etcd).join(",")).status().unwrap().success());
 }
 
+/// What a command says as it fails.
+fn refusal_of(cluster: &Cluster, arguments: &[&str]) -> String {
+    let output =
+        Command::new(BINARY).args(arguments).args(["--url", &any_coordinator(cluster)]).output().unwrap();
+    assert!(!output.status.success(), "{arguments:?} was not refused");
+    String::from_utf8(output.stderr).unwrap()
+}
+
 fn flag<'a>(cluster: &'a mut Cluster, node: Node, name: &str) -> &'a mut String {
     let argv = &mut cluster[node].entry.argv;
     let at = argv.iter().position(|word| word == name).unwrap();
@@ -156,21 +164,122 @@ async fn a_site_that_has_restarted_still_disputes_a_restored_row() {
     assert!(loosened["status"] == "UNCERTAIN" && loosened["incident"].is_null(), "{loosened}");
 }
 
-/// See journal/bugs/store-save-saves-a-store-that-is-behind.md.
 #[tokio::test]
-#[should_panic(expected = "the lost store was saved")]
 async fn a_lost_store_is_not_saved_before_any_site_has_reached_it() {
     let mut cluster = Cluster::start(Spec::new(BINARY, BUSY, 2)).await.unwrap();
     until(&cluster, "busy", "status", "SAFE").await;
-    witness(&cluster, [0, 1]).await;
-    [0, 1].into_iter().for_each(|site| cluster[Node::Site(site)].kill());
-    cluster.wipe(COORDINATOR).unwrap();
+    let (first, data) = (served(&cluster).await, cluster[COORDINATOR].entry.data.clone());
+    run(&cluster, &["sites", "label", "site-0", "rack=9"]);
+    let has_edit = async || (served(&cluster).await["edition"] != first["edition"]).then_some(());
+    wait_until("the coordinator has noted the edit", PATIENCE, has_edit).await.unwrap();
+    [Node::Site(0), Node::Site(1), COORDINATOR].into_iter().for_each(|node| cluster[node].kill());
+    fs::remove_file(data.join("store.redb")).unwrap();
+    cluster.spawn(COORDINATOR).unwrap();
+    let refusal =
+        refusal_of(&cluster, &["store", "save", &cluster.dir().join("saved").display().to_string()]);
+    assert!(refusal.contains("the store lacks edits"), "{refusal}");
+}
+
+/// What the coordinator's own file says, once that has an epoch.
+async fn served(cluster: &Cluster) -> Value {
+    let file = cluster[COORDINATOR].entry.data.join("served.json");
+    let read =
+        async || serde_json::from_slice::<Value>(&fs::read(&file).ok()?).ok().filter(|it| it["epoch"] != 0);
+    wait_until("the coordinator has a file", PATIENCE, read).await.unwrap()
+}
+
+async fn incidents(cluster: &Cluster, state: &str) -> Vec<u64> {
+    let list = async || cluster.get(COORDINATOR, &format!("/v1/incidents?state={state}")).await;
+    let list = wait_until("the incidents are listed", PATIENCE, list).await.unwrap();
+    list["incidents"].as_array().unwrap().iter().map(|it| it["id"].as_u64().unwrap()).collect()
+}
+
+/// A cluster with one key that fires, and a copy of its store from then. A restart since has repeated nothing.
+async fn with_a_backup_of_an_incident() -> (Cluster, u64, impl Fn()) {
+    let rules = "fields.k.type = 'string'\n[[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['k']\nabove = 0";
+    let mut cluster = Cluster::start(Spec::new(BINARY, rules, 2)).await.unwrap();
+    send(&cluster, 0, json!([{"k": "a"}])).await;
+    let id = until(&cluster, "r/group?k=a", "status", "FIRING").await["incident"]["id"].as_u64().unwrap();
+    let (store, backup) = (cluster[COORDINATOR].entry.data.join("store.redb"), cluster.dir().join("backup"));
+    cluster[COORDINATOR].kill();
+    fs::copy(&store, &backup).unwrap();
     cluster.restart(COORDINATOR).await.unwrap();
-    let has_rules = async || cluster.get(COORDINATOR, "/v1/config").await;
-    wait_until("it serves its configuration", PATIENCE, has_rules).await.unwrap();
-    let mut save = Command::new(BINARY);
-    save.args(["store", "save", "--url", &any_coordinator(&cluster)]).arg(cluster.dir().join("saved"));
-    assert!(!save.status().unwrap().success(), "the lost store was saved");
+    let epoch = until(&cluster, "r", "status", "FIRING").await["epoch"].as_u64();
+    assert_eq!(incidents(&cluster, "open").await, [id]);
+    let has_noted = async || (served(&cluster).await["epoch"].as_u64() >= epoch).then_some(());
+    wait_until("the coordinator has noted that", PATIENCE, has_noted).await.unwrap();
+    (cluster, id, move || _ = fs::copy(&backup, &store).unwrap())
+}
+
+#[tokio::test]
+async fn a_backups_incident_has_ended_before_any_site_is_heard_and_what_is_across_opens_another() {
+    let (mut cluster, old, put_back) = with_a_backup_of_an_incident().await;
+    let fleet = served(&cluster).await["fleet"].take();
+    let sites = [Node::Site(0), Node::Site(1)];
+    sites.into_iter().chain([COORDINATOR]).for_each(|node| cluster[node].kill());
+    put_back();
+    cluster.spawn(COORDINATOR).unwrap();
+    until(&cluster, "r", "status", "UNCERTAIN").await;
+    assert_eq!((incidents(&cluster, "open").await, incidents(&cluster, "ended").await), (vec![], vec![old]));
+    // No change has ended the key's status, so a client must start again.
+    let events = cluster.http().get(format!("{}/v1/events", cluster.url(COORDINATOR)));
+    assert_eq!(events.header("Last-Event-ID", old).send().await.unwrap().status(), 410);
+
+    sites.into_iter().for_each(|site| cluster.spawn(site).unwrap());
+    let new = until(&cluster, "r/group?k=a", "status", "FIRING").await["incident"]["id"].as_u64().unwrap();
+    assert!(new > old);
+    assert_eq!((incidents(&cluster, "open").await, &served(&cluster).await["fleet"]), (vec![new], &fleet));
+}
+
+#[tokio::test]
+async fn a_fleet_keeps_its_id_through_the_loss_of_its_coordinators_disk_and_a_fork_takes_another() {
+    let (mut cluster, mut id, _) = with_a_backup_of_an_incident().await;
+    let fleet = served(&cluster).await["fleet"].take();
+    let data = cluster[COORDINATOR].entry.data.display().to_string();
+    let fork = || Command::new(BINARY).args(["store", "fork", "--data", &data]).status().unwrap().success();
+    assert!(!fork(), "the store of a coordinator that runs was forked");
+    for is_fork in [false, true] {
+        cluster[COORDINATOR].kill();
+        if is_fork {
+            assert!(fork())
+        } else {
+            cluster.wipe(COORDINATOR).unwrap()
+        }
+        cluster.restart(COORDINATOR).await.unwrap();
+        let status = until(&cluster, "r/group?k=a", "status", "FIRING").await;
+        let new = status["incident"]["id"].as_u64().unwrap();
+        assert!(new > std::mem::replace(&mut id, new));
+        let has_noted = async || Some(served(&cluster).await).filter(|it| it["epoch"].as_u64() >= Some(new));
+        let noted = wait_until("the coordinator has noted that", PATIENCE, has_noted).await.unwrap();
+        assert_eq!(noted["fleet"] != fleet, is_fork);
+    }
+}
+
+#[tokio::test]
+async fn each_command_that_would_take_the_last_site_of_an_incident_needs_end_incidents() {
+    let rules = format!("{BUSY}sites = \"name == 'site-0' and tier == 'edge'\"\n");
+    let cluster = Cluster::start(Spec::new(BINARY, &rules, 2)).await.unwrap();
+    let path = |name: &str| cluster.dir().join(name).display().to_string();
+    let [unlabelled, right, mistyped] = ["unlabelled", "right.toml", "mistyped.toml"].map(path);
+    run(&cluster, &["store", "save", &unlabelled]);
+    fs::write(&right, &rules).and_then(|()| fs::write(&mistyped, rules.replace("edge", "egde"))).unwrap();
+    send(&cluster, 0, Value::Array(vec![json!({}); 2000])).await;
+    let (label, list) = (["sites", "label", "site-0", "tier=edge"], format!("{unlabelled}/sites.json"));
+    let edits: [(&[&str], &[&str]); 4] = [
+        (&label, &["rules", "apply", &mistyped]),
+        (&["rules", "apply", &right], &["sites", "restore", &list]),
+        (&label, &["store", "restore", &unlabelled]),
+        (&label, &["sites", "rename", "site-0", "oslo"]),
+    ];
+    for (mend, desert) in edits {
+        run(&cluster, mend);
+        until(&cluster, "busy", "status", "FIRING").await;
+        assert!(refusal_of(&cluster, desert).contains("--end-incidents"), "{desert:?}");
+        assert_eq!(incidents(&cluster, "open").await.len(), 1);
+        run(&cluster, &[desert, &["--end-incidents"]].concat());
+        let has_ended = async || incidents(&cluster, "open").await.is_empty().then_some(());
+        wait_until("the incident has ended", PATIENCE, has_ended).await.unwrap();
+    }
 }
 
 #[tokio::test]
@@ -321,10 +430,8 @@ async fn a_restore_keeps_a_running_site_that_has_joined_since_the_save_and_retir
     assert_eq!(Vec::from_iter(members.iter().map(|it| &it["name"])), ["site-0", "site-2"]);
 }
 
-/// See journal/bugs/renamed-site-pages-again.md.
 #[tokio::test]
-#[should_panic(expected = "it has paged again")]
-async fn a_site_at_fault_that_is_added_under_a_new_name_pages_nobody() {
+async fn a_site_at_fault_cannot_be_added_under_a_new_name_and_keeps_its_page_when_it_is_renamed() {
     let mut cluster = Cluster::start(Spec::new(BINARY, format!("window = '1h'\n{BUSY}"), 2)).await.unwrap();
     let in_phase = async |cluster: &Cluster, phase: &str| {
         let incident = async || Some(cluster.get(COORDINATOR, "/v1/rules/busy").await?["incident"].take());
@@ -338,6 +445,10 @@ async fn a_site_at_fault_that_is_added_under_a_new_name_pages_nobody() {
     let first = in_phase(&cluster, "held").await;
     *flag(&mut cluster, Node::Site(1), "--name") = "renamed".into();
     cluster.spawn(Node::Site(1)).unwrap();
-    run(&cluster, &["sites", "add", "renamed"]);
+    let is_refused = async || cluster.get(COORDINATOR, "/v1/sites").await?["refused"].get(0).cloned();
+    wait_until("it has dialled", PATIENCE, is_refused).await.unwrap();
+    let refusal = refusal_of(&cluster, &["sites", "add", "renamed"]);
+    assert!(refusal.contains("safezone sites rename site-1 renamed"), "{refusal}");
+    run(&cluster, &["sites", "rename", "site-1", "renamed"]);
     assert_eq!(in_phase(&cluster, "open").await, first, "it has paged again");
 }

@@ -329,7 +329,6 @@ impl From<&Fleet> for schema::Fleet {
             regrouped_tick: fleet.regrouped.0,
             former: fleet.former.iter().map(|(site, old)| (site.0, member(old))).collect(),
             regrouped_before_tick: fleet.regrouped_before.0,
-            ends_incidents: fleet.ends_incidents,
         }
     }
 }
@@ -356,7 +355,6 @@ impl From<schema::Fleet> for Fleet {
             regrouped: Tick(stored.regrouped_tick),
             former: stored.former.into_iter().map(|(site, old)| (SiteId(site), member(old))).collect(),
             regrouped_before: Tick(stored.regrouped_before_tick),
-            ends_incidents: stored.ends_incidents,
         }
     }
 }

@@ -344,8 +344,7 @@ pub struct Fleet {
     pub former: std::collections::BTreeMap<u32, Member>,
     #[prost(uint64, tag = "5")]
     pub regrouped_before_tick: u64,
-    #[prost(bool, tag = "6")]
-    pub ends_incidents: bool,
+    // Tag 6 is retired.
 }
 
 #[derive(Clone, PartialEq, Message)]

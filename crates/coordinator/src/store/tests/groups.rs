@@ -327,7 +327,6 @@ fn why_an_alert_is_not_safe_and_how_the_fleet_last_changed_are_stored() {
         let fleet = Arc::make_mut(commit.fleet.as_mut().unwrap());
         (fleet.regrouped_before, fleet.sites[0].excused_since) = (Tick(3), Tick(4));
         fleet.former.insert(SiteId(0), fleet.sites[0].clone());
-        fleet.ends_incidents = true;
         let read = record(Stamp::default(), &commit).unpack().unwrap();
         assert_eq!((states_in(&read), read.fleet), (commit.alerts, commit.fleet));
     }

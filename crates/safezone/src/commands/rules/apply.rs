@@ -9,6 +9,7 @@ use safezone_coordinator::json::{Applied, Switch};
 use safezone_net::ClientArgs;
 use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name};
 
+use crate::commands::consent::Consent;
 use crate::print;
 
 /// Make a file's rules the running ones. Any coordinator will do, and a file with a mistake changes nothing
@@ -24,6 +25,8 @@ pub struct Args {
     /// Show the difference, and change nothing. The read token will do
     #[arg(long)]
     dry_run: bool,
+    #[command(flatten)]
+    consent: Consent,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -36,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     namespace.iter().try_for_each(|name| check_name("namespace", name)).map_err(anyhow::Error::msg)?;
     let rules = super::read_for(&args.file, namespace.unwrap_or(DEFAULT_NAMESPACE))?;
     let applied = crate::runtime::block_on(async {
-        let client = Client::new(&args.client)?;
+        let client = Client::new(&args.client)?.ending_incidents(args.consent.end_incidents);
         // The difference is fetched first: a call that is repeated after a failover may find none left.
         let mut applied = client.apply_to(namespace, rules.source(), None).await?;
         if !args.dry_run {

@@ -9,6 +9,7 @@ use safezone_coordinator::json::Confirmed;
 use safezone_coordinator::{CopyArgs, ForkArgs};
 use safezone_net::ClientArgs;
 
+use super::consent::Consent;
 use crate::print;
 
 /// Save the configuration, move the coordinators' store, or mend it after it was lost or restored from a backup
@@ -23,7 +24,12 @@ enum Action {
     /// Save the rules, the tables and the fleet together, in a new folder
     Save(saved::Args),
     /// Put a saved folder back into a store that has lost edits. Rules, tables and sites that it lacks are removed, but for running sites that have joined since
-    Restore(saved::Args),
+    Restore {
+        #[command(flatten)]
+        saved: saved::Args,
+        #[command(flatten)]
+        consent: Consent,
+    },
     /// Make the store's rules, tables and fleet replace those that the sites run. Put them right first: sites drop the sums and
     /// the fields that these rules do not need. Alerts whose past is unknown start afresh
     Confirm {
@@ -42,7 +48,7 @@ enum Action {
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::Save(args) => crate::runtime::block_on(args.save()),
-        Action::Restore(args) => crate::runtime::block_on(args.restore()),
+        Action::Restore { saved, consent } => crate::runtime::block_on(saved.restore(consent)),
         Action::Confirm { json, client } => confirm(json, &client),
         Action::Fork(args) => {
             let id = crate::runtime::block_on(args.fork())?;

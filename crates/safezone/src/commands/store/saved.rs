@@ -13,6 +13,8 @@ use safezone_rules::RuleSet;
 use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespaces_in};
 use safezone_rules::table::Table;
 
+use crate::commands::consent::Consent;
+
 const RULES: &str = "rules.toml";
 const SITES: &str = "sites.json";
 const TABLES: &str = "tables";
@@ -52,13 +54,13 @@ impl Args {
     }
 
     /// A store that is behind calls nothing SAFE until all of these edits are made, so they take effect as one.
-    pub async fn restore(&self) -> anyhow::Result<()> {
-        let mut fleet = crate::commands::sites::restoring(&self.folder.join(SITES))?;
+    pub async fn restore(&self, consent: Consent) -> anyhow::Result<()> {
+        let mut fleet = crate::commands::sites::restoring(&self.folder.join(SITES), consent)?;
         let source = crate::files::read(&self.folder.join(RULES))?;
         RuleSet::parse_new(&source).context(RULES)?;
         let tables = read_tables(&self.folder.join(TABLES))?;
 
-        let client = Client::new(&self.client)?;
+        let client = Client::new(&self.client)?.ending_incidents(consent.end_incidents);
         let bridges = bridges(&client, &tables).await.context("nothing was changed")?;
         if let Some(saved) = &mut fleet.restore {
             keep_newcomers(saved, client.get("/v1/sites").await.context("nothing was changed")?)?;
