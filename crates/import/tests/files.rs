@@ -191,7 +191,6 @@ fn a_key_costs_no_traffic_for_the_test_that_its_series_are_there() {
 }
 
 #[test]
-#[should_panic(expected = "is declared otherwise")]
 fn a_new_import_can_be_applied_beside_one_of_the_last_release() {
     let parse = |text: &str| safezone_rules::RuleSet::parse(text).unwrap();
     let old = "fields.__name__ = { type = 'string', default = 'r' }

@@ -88,8 +88,17 @@ impl RuleSet {
                 fleet.1.insert("duration_unit".to_owned(), duration.unit.clone());
             }
         }
-        let fields = (0..self.fields.len())
-            .map(|i| (Subject::Field(self.fields[i].name.clone()), self.field_settings(i)));
+        // Namespaces may give one field several defaults.
+        let mut values = BTreeMap::<_, BTreeMap<_, BTreeSet<_>>>::new();
+        for (index, field) in self.fields.iter().enumerate() {
+            let of_field = values.entry(Subject::Field(field.name.clone())).or_default();
+            self.field_settings(index)
+                .into_iter()
+                .for_each(|(name, value)| _ = of_field.entry(name).or_default().insert(value));
+        }
+        let join = |(name, values): (String, BTreeSet<String>)| (name, Vec::from_iter(values).join(" or "));
+        let fields =
+            values.into_iter().map(|(field, settings)| (field, settings.into_iter().map(join).collect()));
         let rules = self.rules.iter().map(|rule| (Subject::Rule(rule.name.clone()), rule_settings(rule)));
         [fleet].into_iter().chain(fields).chain(rules).collect()
     }

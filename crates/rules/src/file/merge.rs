@@ -1,6 +1,6 @@
 //! Reads the files of [several namespaces](crate::namespace) as one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
@@ -8,6 +8,7 @@ use toml::Spanned;
 use toml::de::{DeString, DeTable, DeValue};
 
 use super::fields::FieldEntry;
+use super::forms::OtherForm;
 use super::{
     DEFAULT_COORDINATORS_APART_MS, DEFAULT_LEASE_MS, DEFAULT_UNSEEN_FOR_MS, File, SourcePolicy, Text,
     from_toml,
@@ -26,16 +27,24 @@ pub(super) fn read(source: &str) -> Result<File, Mistake> {
         return toml::from_str(source).map_err(|error| from_toml(&error));
     }
     namespace::check_headings(source, &parts)?;
-    let (settings, fields, rules, names) = Default::default();
-    let mut merged = Merged { parts: &parts, settings, fields, rules, names };
+    let (settings, forms, rules, names) = Default::default();
+    let mut merged = Merged { parts: &parts, settings, forms, rules, names };
     parts.iter().try_for_each(|part| merged.add(part))?;
-    let Merged { mut settings, fields, rules, .. } = merged;
+    let Merged { mut settings, forms, rules, .. } = merged;
+    let (mut fields, mut other_forms) = (DeTable::default(), Vec::new());
+    for Form { name, entry, namespaces, .. } in forms.into_values().flatten() {
+        if fields.contains_key(&name) {
+            other_forms.push(OtherForm { name: text(&name), entry: field_entry(&entry)?, namespaces });
+        } else {
+            fields.insert(name, entry);
+        }
+    }
     for (name, value) in
         [("fields", DeValue::Table(fields)), ("rule", DeValue::Array(rules.into_iter().collect()))]
     {
         settings.insert(Spanned::new(0..0, name.into()), Spanned::new(0..0, value));
     }
-    let mut file = file_of(settings)?;
+    let mut file = File { other_forms, ..file_of(settings)? };
     for rule in &mut file.rule {
         rule.namespace = Some(part_at(&parts, rule.name.span().start).namespace.to_owned());
     }
@@ -46,10 +55,19 @@ fn file_of(table: DeTable<'_>) -> Result<File, Mistake> {
     File::deserialize(Spanned::new(0..0, table).into_deserializer()).map_err(|error| from_toml(&error))
 }
 
+/// The first declaration of a field with one default, and all the namespaces that make it.
+struct Form<'a> {
+    name: Key<'a>,
+    entry: Value<'a>,
+    field: Field,
+    namespaces: BTreeSet<String>,
+}
+
 struct Merged<'a> {
     parts: &'a [Part<'a>],
     settings: DeTable<'a>,
-    fields: DeTable<'a>,
+    /// By the fields' names.
+    forms: BTreeMap<String, Vec<Form<'a>>>,
     rules: Vec<Value<'a>>,
     /// Where each rule's name is.
     names: BTreeMap<String, usize>,
@@ -76,7 +94,7 @@ impl<'a> Merged<'a> {
                     self.rules.extend(rules.iter().map(|rule| with_window(rule.clone(), window.as_ref())));
                 }
                 ("fields", DeValue::Table(fields)) => {
-                    fields.iter().try_for_each(|(name, entry)| self.add_field(name, entry))?;
+                    fields.iter().try_for_each(|(name, entry)| self.add_field(part, name, entry))?;
                 }
                 _ => self.add_setting(part, key, value)?,
             }
@@ -91,14 +109,28 @@ impl<'a> Merged<'a> {
         Err(Mistake::new(&name.span(), message, "rename one; a rule's name is unique in the fleet"))
     }
 
-    fn add_field(&mut self, name: &Key<'a>, entry: &Value<'a>) -> Result<(), Mistake> {
-        let Some((first, known)) = self.fields.get_key_value(name) else {
-            self.fields.insert(name.clone(), entry.clone());
+    /// A default changes nothing of what sites read and log, so each namespace may have its own.
+    fn add_field(&mut self, part: &Part<'a>, name: &Key<'a>, entry: &Value<'a>) -> Result<(), Mistake> {
+        let field = field_entry(entry)?.check(&text(name))?;
+        let forms = self.forms.entry(field.name.clone()).or_default();
+        let clashes = |known: &&Form<'a>| {
+            let may_differ = (&known.field.path, &known.field.kind) == (&field.path, &field.kind)
+                && known.field.default() != field.default()
+                && !known.namespaces.contains(part.namespace);
+            known.field != field && !may_differ
+        };
+        let Some(first) = forms.iter().find(clashes).map(|known| known.name.clone()) else {
+            match forms.iter_mut().find(|known| known.field == field) {
+                Some(known) => _ = known.namespaces.insert(part.namespace.into()),
+                None => forms.push(Form {
+                    name: name.clone(),
+                    entry: entry.clone(),
+                    field,
+                    namespaces: [part.namespace.into()].into(),
+                }),
+            }
             return Ok(());
         };
-        if field(first, known)? == field(name, entry)? {
-            return Ok(());
-        }
         Err(Mistake::new(
             &name.span(),
             format!(
@@ -143,10 +175,12 @@ impl<'a> Merged<'a> {
     }
 }
 
-fn field(name: &Key<'_>, entry: &Value<'_>) -> Result<Field, Mistake> {
-    let entry =
-        FieldEntry::deserialize(entry.clone().into_deserializer()).map_err(|error| from_toml(&error))?;
-    entry.check(&Text::new(name.span(), name.get_ref().to_string()))
+fn field_entry(entry: &Value<'_>) -> Result<FieldEntry, Mistake> {
+    FieldEntry::deserialize(entry.clone().into_deserializer()).map_err(|error| from_toml(&error))
+}
+
+fn text(name: &Key<'_>) -> Text {
+    Text::new(name.span(), name.get_ref().to_string())
 }
 
 fn milliseconds(value: &Value<'_>) -> Option<u64> {

@@ -1,6 +1,7 @@
 //! The configuration file: its TOML, and the checks on each setting.
 
 mod fields;
+mod forms;
 mod freshness;
 mod groups;
 mod limits;
@@ -8,12 +9,13 @@ mod merge;
 mod rules;
 mod sources;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use toml::Spanned;
 
 use self::fields::FieldEntry;
+use self::forms::{OtherForm, Visible};
 pub use self::freshness::{DurationField, Freshness};
 use self::rules::{RuleEntry, Rules};
 pub use self::sources::SourcePolicy;
@@ -58,13 +60,15 @@ struct File {
     weight_field: Option<Text>,
     #[serde(default)]
     fields: BTreeMap<Text, FieldEntry>,
+    #[serde(skip)]
+    other_forms: Vec<OtherForm>,
     #[serde(default)]
     rule: Vec<RuleEntry>,
 }
 
 impl File {
     fn fields(&self) -> Result<Vec<Field>, Vec<Mistake>> {
-        all(self.fields.iter().map(|(name, entry)| entry.check(name)))
+        all(self.forms().into_iter().map(|(name, entry, _)| entry.check(name)))
     }
 
     fn window_ticks(&self) -> Result<u64, Mistake> {
@@ -88,8 +92,12 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
         return Err(vec![Mistake::new(&extra.name.span(), message, USE_BY)]);
     }
     let fields = file.fields()?;
-    let required = file.fields.values().enumerate().filter(|(index, _)| fields[*index].is_required());
-    let requirements = all(required.map(|(index, entry)| entry.requirement(source, &fields, index)))?.into();
+    let visible = Visible::new(&file, &fields, &Vec::from_iter(0..fields.len()));
+    let required = file.forms().into_iter().enumerate().filter(|(index, _)| fields[*index].is_required());
+    let requirements = all(required.map(|(index, (_, entry, owners))| {
+        entry.requirement(source, visible.to(owners.and_then(BTreeSet::first)), index)
+    }))?
+    .into();
     let window_ticks = file.window_ticks().map_err(|m| vec![m])?;
     let lease_ms = file.lease.as_ref().map_or(Ok(DEFAULT_LEASE_MS), lease_ms).map_err(|m| vec![m])?;
     let unseen_for_ms = file.unseen_for_ms().map_err(|m| vec![m])?;
@@ -102,7 +110,8 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
     let mut compiled = Rules::new(source, &fields, window_ticks, dialect)
         .with_lease(lease_ms)
         .with_unseen_for(unseen_for_ms);
-    let rules = all(file.rule.iter().map(|entry| compiled.add(entry)))?;
+    let rules =
+        all(file.rule.iter().map(|entry| compiled.over(visible.to(entry.namespace.as_ref())).add(entry)))?;
     Ok(RuleSet {
         unseen_for_ms,
         coordinators_apart_ms,
@@ -128,21 +137,21 @@ pub(crate) fn compile_over(
     requirements: &mut BTreeMap<usize, Requirement>,
 ) -> Option<Vec<Rule>> {
     let file = merge::read(source).ok()?;
-    // No expression can name a field that has no name.
-    let mut visible =
-        Vec::from_iter(fields.iter().map(|field| Field { name: String::new(), ..field.clone() }));
     let place = |own: &Field| fields.iter().position(|field| field.reads_like(own));
     let places: Vec<usize> = file.fields().ok()?.iter().map(place).collect::<Option<_>>()?;
-    places.iter().for_each(|&index| visible[index].clone_from(&fields[index]));
-    for (entry, index) in file.fields.values().zip(places) {
+    let visible = Visible::new(&file, fields, &places);
+    for ((_, entry, owners), index) in file.forms().into_iter().zip(places) {
         if fields[index].is_required() && !requirements.contains_key(&index) {
-            requirements.insert(index, entry.requirement(source, &visible, index).ok()?);
+            requirements.insert(
+                index,
+                entry.requirement(source, visible.to(owners.and_then(BTreeSet::first)), index).ok()?,
+            );
         }
     }
-    let mut compiled = Rules::new(source, &visible, file.window_ticks().ok()?, Dialect::Current)
+    let mut compiled = Rules::new(source, fields, file.window_ticks().ok()?, Dialect::Current)
         .with_unseen_for(file.unseen_for_ms().ok()?);
     let wanted = file.rule.iter().filter(|entry| is_wanted(entry.name.get_ref()));
-    wanted.map(|entry| compiled.add(entry).ok()).collect()
+    wanted.map(|entry| compiled.over(visible.to(entry.namespace.as_ref())).add(entry).ok()).collect()
 }
 
 /// The mistakes for which a file is refused as it is applied, although one that a store holds with them still runs.

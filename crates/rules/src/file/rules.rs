@@ -120,6 +120,12 @@ impl<'a> Rules<'a> {
         }
     }
 
+    /// The next rules see these fields.
+    pub fn over(&mut self, fields: &'a [Field]) -> &mut Self {
+        self.fields = fields;
+        self
+    }
+
     /// The rule, which has no place in a pane yet.
     pub fn add(&mut self, entry: &RuleEntry) -> Result<Rule, Mistake> {
         let name = self.claim(&entry.name)?;

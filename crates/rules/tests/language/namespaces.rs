@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use safezone_rules::namespace::join_files;
-use safezone_rules::{ConfigError, RuleSet, Subject};
+use safezone_rules::{Batch, ConfigError, RuleSet, Subject};
 
 fn file(top: &str, field: &str, rule: &str) -> String {
     format!("{top}\n[fields]\nx = {{ {field} }}\n[[rule]]\nname = \"{rule}\"\nvalue = \"mean(x)\"\nabove = 1")
@@ -34,6 +34,26 @@ fn a_file_replaces_its_own_namespace_and_keeps_its_own_window() {
     let edited = apply(&three, "default", &file("", NUMBER, "other")).unwrap();
     assert_eq!(rules(&edited), [("default", "other", 6000), ("api", "a", 6000), ("web", "w", 20)]);
     assert_eq!(apply(&three, "api", "# Nothing.").unwrap().source(), two.source());
+}
+
+#[test]
+fn each_namespaces_rules_go_by_its_own_default_of_a_field() {
+    let own = |name, default: &str| file("", &format!("{NUMBER}{default}"), name);
+    let files = [("a", own("a", ", default = 5")), ("b", own("b", ", default = 7")), ("c", own("c", ""))];
+    let set = files.iter().fold(base(), |set, (name, file)| apply(&set, name, file).unwrap());
+    for ((_, file), rule) in files.iter().zip(&set.rules()[1..]) {
+        assert_eq!(rule.fingerprint, RuleSet::parse(file).unwrap().rules()[0].fingerprint);
+    }
+    let columns = vec![vec![1, Batch::ABSENT]; set.fields().len()];
+    let mut pane = vec![0; set.pane_keys().len()];
+    set.accumulate(&Batch { records: 2, columns, ..Batch::default() }, &mut pane);
+    let sums = set.rules().iter().map(|rule| Vec::from_iter(rule.pane_indexes.iter().map(|it| pane[*it])));
+    assert_eq!(Vec::from_iter(sums), [[1, 1], [2, 6], [2, 8], [1, 1]]);
+
+    let edited = apply(&set, "a", &own("a", ", default = 6")).unwrap();
+    assert!(set.diff(&edited).iter().any(|it| it.subject == Subject::Field("x".into())));
+    let folder = join_files("a", files.iter().map(|(name, file)| (*name, file.as_str())));
+    assert!(RuleSet::parse(&folder).is_err(), "one namespace has two defaults");
 }
 
 #[test]

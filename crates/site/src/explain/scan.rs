@@ -69,7 +69,9 @@ pub fn scan(
     let rule = rules.rules().iter().find(|rule| rule.fingerprint == scope.rule);
     let rule = rule.context("it does not run this version of the rule")?;
     let field = |name: &String| {
-        let index = rules.fields().iter().position(|field| field.name == *name);
+        // A field may come in several forms, and the rule's own goes first.
+        let mut all = rule.fields.iter().copied().chain(0..rules.fields().len());
+        let index = all.find(|index| rules.fields()[*index].name == *name);
         index.with_context(|| format!("it does not have the field {name} yet"))
     };
     let by: Vec<usize> = scope.by.iter().map(field).collect::<anyhow::Result<_>>()?;
