@@ -9,7 +9,7 @@ use crate::{Cut, Reason, SiteId, TICK_MS, Tick};
 pub(super) enum Unjudged {
     /// Nobody judged the ticks before it.
     Gap,
-    /// The store has lost what became of the alerts. Until this tick, `keep_firing_for` may be holding any, whatever its value.
+    /// The store has lost what became of the alerts. Until this tick any of them may still be firing, whatever is known of its value.
     Lost(Option<Tick>),
 }
 
@@ -77,7 +77,7 @@ impl Past {
         matches!(self, Self::Unknown { cause: Unjudged::Lost(_), unheard, .. } if unheard.binary_search(&site).is_ok())
     }
 
-    /// Why no alert can be SAFE yet, if `keep_firing_for` may still be holding any of them.
+    /// Why no alert can be SAFE yet, if any of them may still be firing.
     pub fn blindness(&self) -> Option<Reason> {
         matches!(self.cause(), Some(Unjudged::Lost(Some(_)))).then_some(Reason::UnknownPast)
     }
@@ -118,6 +118,18 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let kept_ticks = self.rule().keep_firing_for_ms.div_ceil(TICK_MS);
         self.past.doubt(Unjudged::Lost((kept_ticks > 0).then(|| until + kept_ticks)), Tick(0), scope);
         self.reconsider(|_| (), scope);
+    }
+
+    /// Sites state every key after a restore, to show those that only `recover_at` would keep firing. If one has no room for that,
+    /// any key may be such a one. They then stop, since the keys that they leave out are not watched, and only an operator can end
+    /// the doubt.
+    pub(super) fn note_keys_left_out(&mut self) {
+        let may_recover_elsewhere = self.rule().may_recover_elsewhere();
+        if let Past::Unknown { cause: Unjudged::Lost(kept_until), unheard, .. } = &mut self.past
+            && may_recover_elsewhere
+        {
+            (*kept_until, *unheard) = (Some(Tick(u64::MAX)), Vec::new());
+        }
     }
 
     /// An operator has given up the past, so its unknown alerts start as calm ones.

@@ -78,6 +78,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let (flaw, cut) = (self.flaw(), self.latest.as_ref().and_then(|latest| latest.cut.clone()));
         let are_settled = self.cover.as_ref().is_some_and(|cover| self.keys.are_settled_at(cover.tick));
         let crowded = self.cover.as_ref().and_then(|cover| cover.crowded_site);
+        if crowded.is_some() {
+            self.note_keys_left_out();
+        }
         let unwatched = crowded.or_else(|| Some(self.keys.unwatched().next()?.1));
         self.unwatched = unwatched.or(self.unwatched.filter(|_| !are_settled));
         let unconfirmed = || self.keys.marked(Mark::Unconfirmed).find_map(|(_, it)| it.why_not_safe());

@@ -96,9 +96,9 @@ impl Stored {
             self.epoch = began;
         }
         (self.alerts, self.last_sums, self.inherited) = (Alerts::default(), Arc::default(), None);
-        // A site that was away at the backup may have been back until now.
+        // A site that was away at the backup, or short of room, may have been well until now.
         for mark in Arc::make_mut(&mut self.marks).values_mut() {
-            (mark.is_silent, mark.away_since) = (false, None);
+            (mark.is_silent, mark.away_since, mark.crowded_rules) = (false, None, 0);
         }
     }
 }

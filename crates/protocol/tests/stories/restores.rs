@@ -297,6 +297,16 @@ fn answers_for_forgotten_keys(others: usize) -> [Option<&'static str>; 2] {
             *first = first.or(stage.answer_for(key).filter(|it| *it != "UNCERTAIN"));
         }
     }
+    // A key that is left out would not be watched, so the sites do not go on stating them all.
+    stage.set(2, "light", [100, 100]);
+    stage.run(3_000);
+    assert_eq!(stage.answer_for("light"), Some("FIRING"));
+    if others > 64 {
+        assert_eq!(stage.answer_for("other-0"), Some("UNCERTAIN"));
+        let (leader, now) = stage.first();
+        leader.confirm_store(now).unwrap();
+        stage.run(3_000);
+    }
     assert_eq!(stage.answer_for("other-0"), Some("SAFE"));
     answers
 }
@@ -304,12 +314,5 @@ fn answers_for_forgotten_keys(others: usize) -> [Option<&'static str>; 2] {
 #[test]
 fn a_forgotten_key_is_not_safe_although_its_site_has_more_keys_than_it_may_push() {
     assert_eq!(answers_for_forgotten_keys(10), [None; 2]);
-    assert_eq!(answers_for_forgotten_keys(1_000)[0], None);
-}
-
-/// See journal/bugs/forgotten-alert-that-no-site-remembers-is-safe.md.
-#[test]
-#[should_panic(expected = "left: Some(\"SAFE\")")]
-fn a_forgotten_key_is_not_safe_although_it_is_healthy_at_a_site_with_more_keys_than_it_may_push() {
-    assert_eq!(answers_for_forgotten_keys(1_000)[1], None);
+    assert_eq!(answers_for_forgotten_keys(1_000), [None; 2]);
 }

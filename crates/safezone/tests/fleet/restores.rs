@@ -175,6 +175,7 @@ async fn a_lost_store_is_not_saved_before_any_site_has_reached_it() {
     [Node::Site(0), Node::Site(1), COORDINATOR].into_iter().for_each(|node| cluster[node].kill());
     fs::remove_file(data.join("store.redb")).unwrap();
     cluster.spawn(COORDINATOR).unwrap();
+    until(&cluster, "busy", "status", "UNCERTAIN").await;
     let refusal =
         refusal_of(&cluster, &["store", "save", &cluster.dir().join("saved").display().to_string()]);
     assert!(refusal.contains("the store lacks edits"), "{refusal}");

@@ -324,9 +324,6 @@ impl Book {
         if self.chooser.remembers {
             rank = rank.after(self.held.get(&bucket).map(|it| it.rank).or(was_left_out.map(|it| it.0)));
         }
-        if keys.iter().any(|key| self.chooser.may_be_unrecovered(&key.sums)) {
-            rank = rank.before_the_healthy();
-        }
         if is_short && !has_credit && !self.held.contains_key(&bucket) {
             let keys = slots.iter().filter_map(|&(id, slot)| Some((id, indexed.table.at(slot)?)));
             let wronged = keys.filter(|(id, (_, sums))| !self.chooser.needs_no_word(*id, sums));

@@ -4,7 +4,7 @@
 //! statement stays until it breaks or has become loose.
 
 use safezone_rules::Rule;
-use safezone_zones::{Condition, KeyZones, LANES, Lanes, Side};
+use safezone_zones::{Condition, KeyZones, LANES, Lanes};
 
 use super::ids::Member;
 use super::limits::KnownLimits;
@@ -25,8 +25,6 @@ pub(super) struct Chooser {
     condition: Condition,
     /// With `None`, every key is pushed.
     zones: Option<KeyZones>,
-    /// The condition with `recover_at` for its limit, while every key is pushed for a leader that looks for those beyond it.
-    unrecovered: Option<Condition>,
     pub limits: KnownLimits,
     share: f64,
     /// A debt of no more than this has no id.
@@ -38,10 +36,7 @@ pub(super) struct Chooser {
 
 impl Chooser {
     pub fn new(rule: &Rule, terms: &Terms) -> Self {
-        let zones = rule.condition.key_zones();
-        let is_search = terms.pushes_all && zones.is_some() && rule.condition.statistic.is_per_record();
-        let at = |number| Condition { limit: rule.condition.limit.at(number), ..rule.condition.clone() };
-        let zones = zones.filter(|_| !terms.pushes_all);
+        let zones = rule.condition.key_zones().filter(|_| !terms.pushes_all);
         let reads_share =
             !rule.condition.statistic.is_per_record() && zones.as_ref().is_some_and(|it| !it.needs_witness());
         let zeros = Row::from_elem(0, rule.condition.dims());
@@ -52,7 +47,6 @@ impl Chooser {
         Self {
             condition: rule.condition.clone(),
             zones,
-            unrecovered: rule.recover_at.filter(|_| is_search).map(at),
             limits: KnownLimits::new(rule),
             share: if reads_share { terms.share.fraction() } else { 0.0 },
             remembers: rule.key_limits.forget_after_ticks > 0,
@@ -79,12 +73,6 @@ impl Chooser {
     /// What a site states without a word.
     pub fn default(&self) -> Statement {
         if self.zones.is_some() { Statement::NO_DEBT } else { Statement::Pushes(Rows::default()) }
-    }
-
-    /// Whether a key may have an incident that a restored store has lost, and that only `recover_at` keeps open. A mean or a
-    /// ratio that is beyond that over all sites is beyond it at one of them.
-    pub fn may_be_unrecovered(&self, sums: &[i128]) -> bool {
-        self.unrecovered.as_ref().is_some_and(|it| it.judge(sums).side() == Some(Side::Across))
     }
 
     /// Whether a key was healthy by this site's own records, and is now failing by them.

@@ -33,11 +33,6 @@ impl Rank {
         })
     }
 
-    /// The same, but heavier than any claim that was not raised so.
-    pub fn before_the_healthy(self) -> Self {
-        Self { weight: Reverse(self.weight.0.saturating_add(u64::BITS)), ..self }
-    }
-
     /// The same under a low total, after an `earlier` claim.
     pub fn after(self, earlier: Option<Self>) -> Self {
         let peak = earlier.map_or(0, |it| it.peak).max(self.weight.0);
