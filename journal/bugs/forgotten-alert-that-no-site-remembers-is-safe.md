@@ -1,6 +1,11 @@
 # An alert that a restored store has forgotten can be SAFE if the sites do not remember it
 
-**Partly fixed.** The bound of 2 kB is gone: after [a witnessed restore](../witnessed-epochs.md), every plain rule, every stored alert and every key that the sites still push is unknown, as `none_of_many_forgotten_alerts_is_safe` shows.
+**Fixed.** In [a generation](../generations.md) no key is SAFE until `keep_firing_for` has passed, nor while a site has had no room to state it.
+The tests are `no_key_is_safe_after_a_restore_until_keep_firing_for_has_passed_although_no_site_remembers_it` and `a_forgotten_key_is_not_safe_although_its_site_has_more_keys_than_it_may_push`.
+
+## Before that
+
+The bound of 2 kB is gone: after [a witnessed restore](../witnessed-epochs.md), every plain rule, every stored alert and every key that the sites still push is unknown, as `none_of_many_forgotten_alerts_is_safe` shows.
 A restore that too few sites witness is byte for byte a long stop, and cannot be decided.
 
 At first a key that the backup lacks was known only because the sites still pushed it, so it was SAFE if they had restarted too. Under a rule with `recover_at`, sites now state every key after a restore,
@@ -25,7 +30,7 @@ After its sites' restart it looks like any calm key, to every node. [Doubting al
 Sites could instead save the keys that the leader has named. But they are not told which of those fire, so each change of that set would have to reach every site's disk, in storms too. That was not built.
 `no_key_is_safe_after_a_restore_until_keep_firing_for_has_passed_although_no_site_remembers_it` is expected to fail.
 
-## Before that
+## At first
 
 **It was open.** It is what is left of [the recent backup](recent-backup-calls-a-firing-alert-safe.md). It needs every coordinator to restart on a store from before the incident, and one of these.
 

@@ -1,6 +1,10 @@
 # New `decimals` on a `by` field page every firing key again
 
-**Partly fixed.** Found by the outside review of ff81bee6 as a lead, and shown by a tester of the connectors as the case `decimals` of `leads`.
+**Fixed.** New decimals now take over in the commit that [the check of edits](../check-of-edits.md) has passed. The test is `a_key_that_fails_around_an_edit_of_its_decimals_pages_once`.
+
+## Before that
+
+Found by the outside review of ff81bee6 as a lead, and shown by a tester of the connectors as the case `decimals` of `leads`.
 
 **How it showed.** The key `1.5` became `1.50`. Its page resolved, and a new one opened.
 

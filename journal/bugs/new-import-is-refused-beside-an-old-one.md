@@ -1,6 +1,10 @@
 # A new import is refused beside an old one
 
-**Open.** Found by a tester of the connectors' fixes, and caused by abeabd31. Its script is `new_import_is_refused_beside_an_old_one`.
+**Fixed.** Each namespace may now give a field [a default of its own](../check-of-edits.md#defaults-of-a-namespaces-own), and the test below passes.
+
+## Before that
+
+Found by a tester of the connectors' fixes, and caused by abeabd31. Its script is `new_import_is_refused_beside_an_old_one`.
 
 **How it showed.** With ff81bee6's imports in two namespaces, neither could be replaced alone.
 

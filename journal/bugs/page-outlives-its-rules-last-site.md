@@ -1,6 +1,11 @@
 # A page outlives its rule's last site
 
-**Partly fixed.** The outside review of ff81bee6 found it, with the script `page_outlives_its_rules_last_site`.
+**Fixed.** Every edit now goes through [the check of edits](../check-of-edits.md), and a rule with no site has no incident.
+The test is `an_edit_that_takes_the_last_site_of_an_incident_is_refused_unless_that_is_meant_and_then_ends_it`.
+
+## Before that
+
+The outside review of ff81bee6 found it, with the script `page_outlives_its_rules_last_site`.
 
 **How it showed.** The only site of a rule failed and was retired or relabelled, and its page stayed open.
 

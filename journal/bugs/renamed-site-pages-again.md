@@ -1,6 +1,11 @@
 # Renaming a site at fault pages again
 
-**Open.** Found by the outside review of ff81bee6 as a lead, and shown on real processes in three orders.
+**Fixed.** `sites rename` keeps the site, and [the check of edits](../check-of-edits.md) refuses the new name as another one.
+The test is `a_site_at_fault_cannot_be_added_under_a_new_name_and_keeps_its_page_when_it_is_renamed`.
+
+## Before that
+
+Found by the outside review of ff81bee6 as a lead, and shown on real processes in three orders.
 
 | After the site has restarted under its new name | On-call is told |
 |---|---|

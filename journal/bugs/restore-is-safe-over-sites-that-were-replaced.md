@@ -1,6 +1,9 @@
 # A restored store was SAFE over sites that had been replaced
 
-**Partly fixed.**
+**Fixed.** A coordinator's own file now shows the restore, and begins [a generation](../generations.md). `a_store_is_not_safe_over_replaced_sites_that_were_never_turned_away` passes.
+If that file goes back too, the case below counts as a long stop.
+
+## Before that
 
 **Found by** the outside review of ff81bee6, with `restore_is_safe_over_sites_that_were_replaced`.
 

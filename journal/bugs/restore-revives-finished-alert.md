@@ -1,12 +1,17 @@
 # A backup from during an incident makes the finished alert fire again
 
-**Partly fixed.** [A witnessed restore](../witnessed-epochs.md) makes every stored alert unknown, which is UNCERTAIN and pages nobody. A long stop on an intact store has no witnesses, so it loses no FIRING, which was the objection below.
+**Fixed.** A coordinator's own file now shows the restore, and [a generation](../generations.md) has none of the backup's alerts.
+`a_backup_from_during_an_incident_does_not_make_it_fire_again_although_only_one_site_witnesses_that` passes. If that file goes back too, and under two sites witness the restore, it counts as a long stop.
+
+## Before that
+
+[A witnessed restore](../witnessed-epochs.md) makes every stored alert unknown, which is UNCERTAIN and pages nobody. A long stop on an intact store has no witnesses, so it loses no FIRING, which was the objection below.
 The tests are `a_backup_from_during_an_incident_does_not_make_the_finished_alert_fire_again` and `a_long_stop_on_an_intact_store_is_no_restore`. A restore that too few sites witness still counts as a long stop.
 
 Three sites are told of each incident's end, so that takes two of them to lose their state too. With no witness, every byte is as after a long stop, and no fix is possible. Believing one alone [would let any faulty disk put the fleet in doubt](../witnessed-epochs.md).
 `a_backup_from_during_an_incident_does_not_make_it_fire_again_although_only_one_site_witnesses_that` is expected to fail.
 
-## Before that
+## At first
 
 **It was open.** One attempt failed.
 

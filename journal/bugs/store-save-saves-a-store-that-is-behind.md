@@ -1,6 +1,11 @@
 # `store save` saved a store that was behind
 
-**Partly fixed.** It was never released.
+**Fixed.** A coordinator's own file shows that [an empty store is not the first](../generations.md), so `a_lost_store_is_not_saved_before_any_site_has_reached_it` passes.
+With that file lost too and no site heard, the store is the same as a new fleet's, and is saved.
+
+## Before that
+
+It was never released.
 
 **Found by** a tester of the fixes, by reading. A tester of the operator's tools showed it with `store_save_saves_a_store_that_is_behind`.
 

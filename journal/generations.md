@@ -1,0 +1,60 @@
+# A restore begins a generation
+
+A restored store used to be half believed. Its alerts became unknown but kept their incidents, its outbox was partly sent, and the pager guessed
+which old page a new incident continued. Each guess had a case in which it [swallowed a failure](bugs/restore-swallows-a-failure-elsewhere.md)
+or [repeated a page](bugs/restored-store-replays-pages.md), and each fix was another guess.
+
+Now a restore keeps the configuration and the history, and nothing else. Whatever is across pages once more, under a new id.
+[The store's internals](../docs/internals/store.md) say how. This page has the choices.
+
+## Where a generation begins
+
+| Option | |
+|---|---|
+| In the middle of a term, when the witnesses arrive | Not built. The leader's monitors, each replica's copy, the sites' streams and the pager's cells would each need a way to forget, and a standby could see the change half done |
+| **With a claim** | A leader that learns of a restore claims a new term, whose first checkpoint has no alerts. Every reader already starts again from a claim's checkpoint, so none has code for restores. It costs one more takeover when only the sites know |
+
+A generation is named by the epoch at which it began. Epochs come from the clock, so a backup that is restored twice gets two names with no counter that the backup could rewind.
+
+## Who can tell
+
+| Witness | Enough? |
+|---|---|
+| A coordinator's own file, `served.json` | One. It has the highest epoch served, the edition and the fleet's id. It is read before any site has dialled, so the backup's incidents are never served |
+| Sites | Two, as before. [One faulty disk](witnessed-epochs.md) must not make the whole fleet page again |
+| A running coordinator's copy | It mends the store, and no generation begins |
+
+With the file, the cases that took two witnesses and had one are decided: a backup from during a finished incident, a fleet whose sites were all replaced,
+and `store save` on a lost store that no site has reached. Their tests were expected to fail, and now pass.
+
+**What cannot be told.** If every disk goes back together, each byte is as after a long stop, and it counts as one.
+
+## The fleet's id
+
+Pages are swept by it, so it must outlive the store. Coordinators have it in their files and sites hear it on their links, so a store that is made anew takes the id that they remember.
+A copy that is to be another fleet looks exactly like a restore, so the operator says so with `store fork`.
+
+## Nothing is SAFE too soon
+
+An alert that was firing is not in the new generation, and may be between its limit and `recover_at`, or inside `keep_firing_for`.
+
+- Under `keep_firing_for` the rule is blind for that long, counted from when each site has been heard. This had been tried before and removed, since it leaves every calm key UNCERTAIN for that time.
+  It is back because an old page now ends on that SAFE. One wait for the rule replaces a wait for each key.
+- Under `recover_at` sites state every key. **Wrong guess:** that they could go on until an operator confirms. A site with more keys than it may push does not watch those that it leaves out,
+  so the rule would have been blind to new failures. They now stop, and keys that nobody has mentioned stay unknown until `store confirm`. That replaced a priority for such keys at the site, which only moved the bound.
+
+## The history
+
+Statuses of the lost generation end with no change of their own. A client that resumes from before a restore which dropped a key's status gets 410, as it does past the history's start, and reads the statuses again.
+The other way was a change for every key in the backup, which is a storm of up to a million for no news.
+
+## What it costs
+
+- One page more for each alert that is across, after each restore.
+- A coordinator writes a small file as epochs rise, so each replica needs `--data`.
+- Calm keys are UNCERTAIN for `keep_firing_for`.
+
+## How it is checked
+
+`sim --restores` puts backups back under the usual faults, and asserts after every transaction that a generation begins only after the store went back, that it begins empty,
+that no incident crosses into it, and that nobody leads in the old generation on a store that lacks what they served.
