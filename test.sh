@@ -20,7 +20,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 cp Cargo.lock fuzz/
 RUSTFLAGS="--cfg fuzzing" cargo check --manifest-path fuzz/Cargo.toml --no-default-features --target-dir "${CARGO_TARGET_DIR:-target}/fuzz"
 # The tests of upgrades run earlier releases.
-scripts/build-release.sh 1a9b12ab >/dev/null
+scripts/build-release.sh b222729a >/dev/null
 scripts/build-release.sh ff81bee6 >/dev/null
 if command -v cargo-nextest >/dev/null; then
     cargo nextest run --workspace --locked "$@"

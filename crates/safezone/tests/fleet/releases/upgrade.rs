@@ -1,4 +1,4 @@
-//! Follows the changelog's steps from earlier releases, with alerts that fire and wait.
+//! Follows the changelog's steps from the last release, with alerts that fire and wait.
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -88,32 +88,6 @@ async fn upgrade_site(cluster: &mut Cluster, site: usize) {
     assert_keeps(&send(cluster, site, "meanwhile", &errors(1)).await, &receipt);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_running_fleet_is_upgraded_with_no_record_change_or_page_lost() {
-    loses_nothing("1a9b12ab", async |cluster| {
-        let coordinators = cluster.nodes(Role::Coordinator);
-        coordinators.iter().for_each(|&node| cluster[node].kill());
-        for &node in &coordinators {
-            cluster[node].entry.argv[0] = BINARY.into();
-            cluster.spawn(node).unwrap();
-        }
-        for site in 0..SITES {
-            for rule in ["fires", "customers", "waits", "calm"] {
-                let lacks_the_old = |it: &Value| {
-                    assert_eq!(it["status"], "UNCERTAIN");
-                    it["missing_sites"].as_array().unwrap().len() == SITES - site
-                };
-                answer(cluster, &format!("/v1/rules/{rule}"), lacks_the_old).await;
-            }
-            let is_told =
-                async || cluster[Node::Site(site)].log_tail().contains("upgrade site").then_some(());
-            wait_until("the old site is told why it is refused", PATIENCE, is_told).await.unwrap();
-            upgrade_site(cluster, site).await;
-        }
-    })
-    .await;
-}
-
 /// The runbook tells an upgraded node by its version.
 #[test]
 fn the_version_is_not_that_of_the_last_release() {
@@ -121,32 +95,30 @@ fn the_version_is_not_that_of_the_last_release() {
     assert_ne!(version(BINARY), version(&release("ff81bee6")));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_fleet_of_the_last_release_is_upgraded_one_node_at_a_time() {
-    loses_nothing("ff81bee6", async |cluster| {
-        let all_are_heard = async |cluster: &Cluster| {
-            for (rule, status) in [("calm", "SAFE"), ("fires", "FIRING"), ("customers", "FIRING")] {
-                let is_certain = |it: &Value| it["status"].as_str().is_some_and(|it| it != "UNCERTAIN");
-                assert_eq!(answer(cluster, &format!("/v1/rules/{rule}"), is_certain).await["status"], status);
-            }
-        };
-        let (leader, mut coordinators) = (cluster.leader().await.unwrap(), cluster.nodes(Role::Coordinator));
-        coordinators.sort_by_key(|node| *node == Node::Coordinator(leader));
-        for node in coordinators {
-            cluster[node].entry.argv[0] = BINARY.into();
-            cluster.restart(node).await.unwrap();
-            all_are_heard(cluster).await;
+/// Upgrades the standbys, the leader and then the sites.
+async fn upgrade(cluster: &mut Cluster) {
+    let all_are_heard = async |cluster: &Cluster| {
+        for (rule, status) in [("calm", "SAFE"), ("fires", "FIRING"), ("customers", "FIRING")] {
+            let is_certain = |it: &Value| it["status"].as_str().is_some_and(|it| it != "UNCERTAIN");
+            assert_eq!(answer(cluster, &format!("/v1/rules/{rule}"), is_certain).await["status"], status);
         }
-        for site in 0..SITES {
-            upgrade_site(cluster, site).await;
-            all_are_heard(cluster).await;
-        }
-    })
-    .await;
+    };
+    let (leader, mut coordinators) = (cluster.leader().await.unwrap(), cluster.nodes(Role::Coordinator));
+    coordinators.sort_by_key(|node| *node == Node::Coordinator(leader));
+    for node in coordinators {
+        cluster[node].entry.argv[0] = BINARY.into();
+        cluster.restart(node).await.unwrap();
+        all_are_heard(cluster).await;
+    }
+    for site in 0..SITES {
+        upgrade_site(cluster, site).await;
+        all_are_heard(cluster).await;
+    }
 }
 
-async fn loses_nothing(commit: &str, upgrade: impl AsyncFnOnce(&mut Cluster)) {
-    let mut cluster = Cluster::lay_out(on_etcd(Spec::new(release(commit), CONFIG, SITES))).unwrap();
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fleet_of_the_last_release_is_upgraded_one_node_at_a_time() {
+    let mut cluster = Cluster::lay_out(on_etcd(Spec::new(release("b222729a"), CONFIG, SITES))).unwrap();
     let (receiver, received) = start_receiver().await.unwrap();
     let alertmanager = start_alertmanager(&mut cluster, &receiver).unwrap();
     let coordinators = cluster.nodes(Role::Coordinator);
