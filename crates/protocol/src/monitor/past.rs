@@ -1,8 +1,12 @@
 //! How far one monitor's alerts have been judged. Later ticks are unknown, and an alert that is across after them is too.
 
+use safezone_rules::Rule;
+
 use super::alert::Alert;
 use super::{Monitor, Prover, Scope};
 use crate::{Cut, Reason, SiteId, TICK_MS, Tick};
+
+const UNTIL_CONFIRMED: Tick = Tick(u64::MAX);
 
 /// Why what is found at a round may have fired already.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,21 +64,26 @@ impl Past {
     }
 
     /// All keys have been settled at `tick`, with the sites of `cut`.
-    pub fn settle(&mut self, tick: Tick, cut: &Cut, scope: &Scope) {
+    pub fn settle(&mut self, tick: Tick, cut: &Cut, rule: &Rule, scope: &Scope) {
         let Self::Unknown { unheard, cause, .. } = self else { return };
-        if matches!(*cause, Unjudged::Lost(kept_until) if Some(tick) < kept_until) {
-            return;
+        // No alert is known to have been back before each site was heard.
+        if let Unjudged::Lost(Some(kept_until)) = cause
+            && !unheard.is_empty()
+        {
+            *kept_until = (*kept_until).max(tick + rule.keep_firing_for_ms.div_ceil(TICK_MS));
         }
         let is_left_out = |site: &SiteId| scope.present.binary_search(site).is_ok() && !cut.covers(*site);
         unheard.retain(|site| scope.missing_since(*site).is_some() || is_left_out(site));
-        if unheard.is_empty() {
+        if unheard.is_empty() && !matches!(*cause, Unjudged::Lost(kept_until) if Some(tick) < kept_until) {
             *self = Self::Judged(tick);
         }
     }
 
-    /// Whether the store has lost it, and the keys have yet to be settled with this site.
+    /// Whether the store has lost it, and the keys have yet to be settled with this site or to wait out `keep_firing_for`.
     pub fn is_lost_at(&self, site: SiteId) -> bool {
-        matches!(self, Self::Unknown { cause: Unjudged::Lost(_), unheard, .. } if unheard.binary_search(&site).is_ok())
+        let Self::Unknown { cause: Unjudged::Lost(kept_until), unheard, .. } = self else { return false };
+        let is_waiting = unheard.is_empty() && kept_until.is_some_and(|it| it < UNTIL_CONFIRMED);
+        is_waiting || unheard.binary_search(&site).is_ok()
     }
 
     /// Why no alert can be SAFE yet, if any of them may still be firing.
@@ -128,7 +137,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if let Past::Unknown { cause: Unjudged::Lost(kept_until), unheard, .. } = &mut self.past
             && may_recover_elsewhere
         {
-            (*kept_until, *unheard) = (Some(Tick(u64::MAX)), Vec::new());
+            (*kept_until, *unheard) = (Some(UNTIL_CONFIRMED), Vec::new());
         }
     }
 

@@ -96,7 +96,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if let Some(cut) =
             cut.as_ref().filter(|_| are_settled && has_all_at_hand && self.store_lacks(scope).is_none())
         {
-            self.past.settle(self.keys.round(), cut, scope);
+            self.past.settle(self.keys.round(), cut, self.subject.names.rule(), scope);
         }
         let round = self.cover.as_ref().filter(|_| has_all_at_hand).map(|cover| cover.tick);
         self.mended_rows.take_if(|(_, tick)| round >= Some(*tick) && self.keys.are_settled_at(*tick));

@@ -116,6 +116,19 @@ fn an_old_page_may_end_only_once_its_alert_has_been_back_past_recover_at_for_kee
 }
 
 #[test]
+fn keep_firing_for_counts_from_when_the_last_site_is_heard_after_a_restore() {
+    let (mut stage, [before, ..]) = paged(1, "keep_firing_for = '20s'");
+    stage.cut_off.insert((1, 0));
+    stage.restore(before);
+    stage.run(30_000);
+    stage.windows = [CALM; 3];
+    stage.cut_off.clear();
+    let transcript = stage.run(19_000);
+    assert!(!transcript.contains("SAFE") && !stage.back_up().may_end_older_page(&plain()), "{transcript}");
+    assert!(stage.run(15_000).contains("SAFE"));
+}
+
+#[test]
 fn an_old_page_waits_for_a_site_that_is_missing_or_on_maintenance_unless_an_operator_confirms_the_store() {
     for (is_excused, is_confirmed) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut stage, _) = paged(1, "");
