@@ -56,9 +56,9 @@ use safezone_net::files;
 pub use checkpoint::Checkpoint;
 pub use daemon::{SiteArgs, run};
 pub use http::ingest::Answer;
-pub use log::RECORD_TICKS;
+pub use log::{RECORD_TICKS, columns};
 #[cfg(fuzzing)]
-pub use log::{columns, format, frame};
+pub use log::{format, frame};
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics while it holds a lock")

@@ -57,6 +57,24 @@ pub(crate) fn decode(
     Ok(table.finish())
 }
 
+/// Where the last whole batch of records ends in the start of a stream, and the messages that later ones depend on.
+pub(crate) fn cut(start: &[u8]) -> Option<(usize, Vec<u8>)> {
+    let (mut rest, mut needed, mut cut) = (start, Vec::new(), None);
+    loop {
+        let before = rest;
+        let Ok(Some((message, _))) = take_message(&mut rest) else { break };
+        let dictionary = message.header_as_dictionary_batch();
+        if let Some(replaced) = dictionary.filter(|it| !it.isDelta()).map(|it| it.id()) {
+            needed.retain(|(id, _)| *id != Some(replaced));
+        }
+        match message.header_type() {
+            MessageHeader::RecordBatch => cut = Some((start.len() - rest.len(), needed.clone())),
+            _ => needed.push((dictionary.map(|it| it.id()), &before[..before.len() - rest.len()])),
+        }
+    }
+    cut.map(|(end, needed)| (end, needed.into_iter().flat_map(|(_, bytes)| bytes).copied().collect()))
+}
+
 /// The next message and its data, or `None` at the end of the stream.
 fn take_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8])>, DecodeError> {
     let cut_short = || malformed("a message is cut short");

@@ -12,7 +12,7 @@ mod syntax;
 
 pub use self::answers::{otlp_refusal, otlp_response};
 use self::json::Json;
-pub(crate) use self::protobuf::Protobuf;
+pub(crate) use self::protobuf::{Protobuf, whole_members_len};
 use self::record::RecordReader;
 use self::syntax::*;
 use crate::records::{Parents, Records, Row};

@@ -17,6 +17,15 @@ pub(crate) enum Protobuf<'a> {
     Fixed64(u64),
 }
 
+/// The length of the whole members at the start of a request, which are a request themselves.
+pub(crate) fn whole_members_len(start: &[u8]) -> usize {
+    let (mut rest, mut length) = (start, 0);
+    while take_member(&mut rest).is_some() {
+        length = start.len() - rest.len();
+    }
+    length
+}
+
 impl<'a> Cursor<'a> for Protobuf<'a> {
     fn request(body: &'a [u8], read: impl FnOnce(&mut Self) -> Walk) -> Walk {
         read(&mut Self::Delimited(body))

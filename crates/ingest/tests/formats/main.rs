@@ -10,6 +10,7 @@ mod late;
 mod log_formats;
 mod nginx;
 mod one_pass;
+mod parts;
 mod repeated;
 mod servers;
 mod strings;

@@ -21,6 +21,7 @@ pub struct Unpacked {
     pub has_ages: bool,
 }
 
+/// A batch's columns, weights and texts, as the log holds them.
 pub fn pack(batch: &Batch) -> Vec<u8> {
     let mut out = Vec::with_capacity(batch.columns.iter().map(|column| column.len() * 2).sum());
     let mut dictionaries = Vec::new();

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
 use flate2::bufread::MultiGzDecoder;
-use safezone_ingest::{Format, whole_records_len};
+use safezone_ingest::{Format, take_body, whole_records_len};
 
 /// Lines go to the decoder in bodies of about this size.
 const BODY_BYTES: u64 = 1 << 20;
@@ -52,9 +52,24 @@ impl Bodies {
                     _ => drop(self.file.read_to_end(&mut body)?),
                 }
             }
-            _ => drop(self.file.read_to_end(&mut body)?),
+            _ => body = self.next_records(body)?,
         }
         Ok(Some((self.format, body)))
+    }
+
+    /// The next part of a file that a site would take as one body.
+    fn next_records(&mut self, mut start: Vec<u8>) -> io::Result<Vec<u8>> {
+        loop {
+            // Doubling keeps the search short, however large a record is.
+            self.file.by_ref().take(BODY_BYTES.max(start.len() as u64)).read_to_end(&mut start)?;
+            if self.file.fill_buf()?.is_empty() {
+                return Ok(start);
+            }
+            if let Some(body) = take_body(self.format, &mut start) {
+                self.next = start;
+                return Ok(body);
+            }
+        }
     }
 
     fn next_lines(&mut self, mut lines: Vec<u8>) -> io::Result<Vec<u8>> {

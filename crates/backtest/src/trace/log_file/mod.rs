@@ -6,6 +6,7 @@
 mod bodies;
 #[cfg(test)]
 mod tests;
+mod waiting;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::path::{Path, PathBuf};
@@ -14,9 +15,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use safezone_ingest::{Decoded, Decoder, Encoding, Format, LogFormat, Problem, USUAL_TIME_FIELD};
 use safezone_protocol::{TICK_MS, Tick};
-use safezone_rules::{Batch, RuleSet};
+use safezone_rules::{Batch, Field, RuleSet};
 
 use self::bodies::Bodies;
+use self::waiting::Waiting;
 
 /// Servers with several workers, and times in whole seconds, put lines this far out of order all the time.
 const USUAL_DISORDER_MS: u64 = 2000;
@@ -40,12 +42,13 @@ impl Layout {
     }
 }
 
-/// The file is read twice, and only the records that come before their turn are held in memory.
+/// The file is read twice, and only the records that come before their turn are held.
 pub(super) struct LogFile {
     reader: Reader,
     /// For each body that is still to be read, the earliest tick in it or after it.
     earliest: VecDeque<Tick>,
-    waiting: BTreeMap<Tick, Vec<Batch>>,
+    waiting: Waiting,
+    fields: Vec<Field>,
     survey: Survey,
 }
 
@@ -99,7 +102,13 @@ impl LogFile {
             layout.time_field(rules),
             survey.example()
         );
-        Ok(Self { reader: open(near_unix_ms)?, earliest, waiting: BTreeMap::new(), survey })
+        Ok(Self {
+            reader: open(near_unix_ms)?,
+            earliest,
+            waiting: Waiting::default(),
+            fields: rules.fields().into(),
+            survey,
+        })
     }
 
     /// The earliest record's tick and the latest's.
@@ -118,10 +127,10 @@ impl LogFile {
                 by_tick.entry(tick).or_default().push(record);
             }
             for (tick, records) in by_tick {
-                self.waiting.entry(tick).or_default().push(select(&batch, &records));
+                self.waiting.put(tick, &select(&batch, &records))?;
             }
         }
-        Ok(self.waiting.remove(&tick).unwrap_or_default())
+        self.waiting.take(tick, &self.fields)
     }
 
     /// One sentence for each way in which the replay may differ from what a site would have counted.

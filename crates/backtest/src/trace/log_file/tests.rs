@@ -19,6 +19,7 @@ fn replay(format: &str, log: impl AsRef<[u8]>) -> (Vec<(u64, String)>, String) {
     let ((first, last), mut records) = (log.span().unwrap(), Vec::new());
     for tick in first.0..=last.0 {
         for batch in log.batches_of(Tick(tick)).unwrap() {
+            assert!(log.waiting.memory_bytes() < 6 << 20);
             let status = |&index| (tick * TICK_MS / 1000, batch.dictionary(0).get(index).unwrap().to_owned());
             records.extend(batch.columns[0].iter().map(status));
         }
@@ -78,6 +79,30 @@ fn whatever_a_site_or_tail_reads_is_replayed_without_a_warning() {
     ] {
         let expected = vec![(START_S, "200".into()), (START_S + 1, "503".into())];
         assert_eq!(replay(format, &log), (expected, String::new()), "{log:.300}");
+    }
+}
+
+#[test]
+fn a_log_that_is_far_out_of_order_waits_on_the_disk_and_loses_nothing() {
+    let record = |second: u64| (START_S + second, format!("{second:10000}"));
+    let line = |(time, status)| format!("{}\n", json!({"time": time, "status": status}));
+    let (records, _) = replay("combined", String::from_iter((0..1000).rev().map(record).map(line)));
+    assert!(records == Vec::from_iter((0..1000).map(record)));
+}
+
+#[test]
+fn a_file_that_is_one_document_is_read_in_parts() {
+    let expected = Vec::from_iter((0..400).map(|nth| (START_S + nth, format!("{nth:<10000}"))));
+    let records = Vec::from_iter(
+        expected.iter().map(|(time, status)| json!({"time": time, "status": status, "x": "}],["})),
+    );
+    let indented = String::from_iter(records.iter().map(|record| format!("{record:#}\n")));
+    for log in [json!(records).to_string(), format!("\u{feff}{:#}\n", json!(records)), indented] {
+        assert!(replay("combined", &log) == (expected.clone(), String::new()));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, log).unwrap();
+        let mut bodies = Bodies::open(file.path()).unwrap();
+        assert!(std::iter::from_fn(|| bodies.next().unwrap()).all(|(_, body)| body.len() < 2 << 20));
     }
 }
 
