@@ -51,8 +51,8 @@ impl Guess {
     }
 }
 
-/// The [`guess`] of a site that starts. Certificates are judged by it too, since a link is needed to ask for the time.
-pub fn first_guess(state_file: &Path) -> std::io::Result<(Clock, bool)> {
+/// The state of a site that starts. Certificates are judged by its [`guess`] from now on, since a link is needed to ask for the time.
+pub fn resume(state_file: &Path) -> std::io::Result<State> {
     let state = StateFile::open(state_file)?;
     state
         .get()
@@ -60,12 +60,12 @@ pub fn first_guess(state_file: &Path) -> std::io::Result<(Clock, bool)> {
         .filter(|_| state.get().is_of_this_boot())
         .into_iter()
         .for_each(safezone_net::Slew::resume);
-    let (guess, is_sure) = guess(state.get(), machine_now());
+    let (guess, _) = guess(state.get(), machine_now());
     // After a reboot any time may have passed, and any certificate may have ended.
     if state.get().is_of_this_boot() {
         safezone_net::keep_time(guess.read(machine_now()));
     }
-    Ok((guess, is_sure))
+    Ok(state.get().clone())
 }
 
 /// Finds the time before anything is stamped or sealed. With nobody to ask, that is a guess.
@@ -182,13 +182,6 @@ impl Core {
         let has_batches = self.sequencer.position() > self.guess.take()?.before.position;
         self.start.guessed_offset_ms = has_batches.then_some(before.offset_ms());
         self.loss_since(before)
-    }
-
-    /// Whether a batch would get a tick so far ahead that it should have left every window by then.
-    pub fn would_stamp_too_late(&mut self) -> bool {
-        let now = self.now();
-        let reach = self.sequencer.rules(now).longest_window_ticks().max(PILES_UP_TICKS);
-        self.clock.is_set() && self.sequencer.open_tick() > now.tick() + reach
     }
 
     /// What is to follow the `saved` [`State::guessed_after`].

@@ -91,8 +91,9 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     files::create_dir(&args.data).with_context(cannot_open)?;
     let _lock = files::lock(&args.data.join("lock")).with_context(cannot_open)?;
     let state_file = args.data.join(STATE_FILE);
-    let guess = clock::first_guess(&state_file).with_context(cannot_open)?;
-    let security = args.security.load()?;
+    let state = clock::resume(&state_file).with_context(cannot_open)?;
+    let Some(()) = runtime.block_on(args.security.wait_for_clock(&shutdown)) else { return Ok(()) };
+    let (guess, security) = (clock::guess(&state, safezone_net::machine_now()), args.security.load()?);
     let metrics = Metrics::register(&mut registry);
     let membership = crate::membership::open(&args.data);
     let dialers = |url: &str, incarnation, log| -> Vec<Dialer> {

@@ -10,7 +10,7 @@ use safezone_protocol::{Caveat, GroupSums, MachineTime, Now, SealedTick, Tick};
 use safezone_rules::{Rule, RuleSet};
 use tokio::sync::Notify;
 
-use crate::clock::Guess;
+use crate::clock::{Guess, PILES_UP_TICKS};
 use crate::inbox::Inbox;
 use crate::intake::Intake;
 use crate::lock;
@@ -18,6 +18,7 @@ use crate::log::Catalog;
 use crate::metrics::Metrics;
 use crate::sequencer::Sequencer;
 use crate::silent_keys::SilentKeys;
+use crate::window::FRESH_TICKS;
 
 pub struct Shared {
     pub core: Mutex<Core>,
@@ -106,6 +107,18 @@ impl Shared {
         let mut core = lock(&self.core);
         let now = core.now();
         Arc::clone(core.sequencer.rules(now))
+    }
+
+    /// Whether new records would count for nothing, or for a time that has its records already. A clock that was ahead has
+    /// stamped those.
+    pub fn is_too_far_ahead(&self) -> bool {
+        let mut core = lock(&self.core);
+        let (now, open) = (core.now(), core.sequencer.open_tick());
+        let ahead_ticks = if core.clock.is_set() { open.since(now.tick()) } else { 0 };
+        let reach = core.sequencer.rules(now).longest_window_ticks();
+        drop(core);
+        let is_taken = || lock(&self.catalog).segments_of(&(now.tick()..now.tick() + 1)).next().is_some();
+        ahead_ticks > reach.max(PILES_UP_TICKS) || (ahead_ticks >= FRESH_TICKS && is_taken())
     }
 
     /// Shows a sealed tick to the HTTP API.

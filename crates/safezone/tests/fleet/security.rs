@@ -142,20 +142,30 @@ async fn a_site_restarts_although_its_wall_clock_is_behind_the_start_of_its_cert
     fleet.until_missing(&[]).await
 }
 
-/// See journal/bugs/wrong-clock-keeps-a-secured-site-from-starting.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "is not valid yet")]
-async fn a_new_site_starts_although_its_wall_clock_is_behind_the_start_of_its_certificate() {
-    let (mut fleet, site) = (Secured::lay_out(1, &[]).unwrap(), Node::Site(1));
+async fn a_new_node_whose_wall_clock_is_behind_the_start_of_its_certificate_waits_until_that_is_set()
+-> Result<()> {
+    let (mut fleet, early) = (Secured::lay_out(1, &[])?, [COORDINATOR, Node::Site(1)]);
     crate::clocks::give_clocks(&mut fleet.cluster);
-    crate::clocks::set_clock(&fleet.cluster, site, -86_400_000);
-    let run = std::process::Command::new("timeout")
-        .arg("30")
-        .args(&fleet.cluster[site].entry.argv)
-        .output()
-        .unwrap();
-    assert_eq!(run.status.code(), Some(124), "{}", String::from_utf8_lossy(&run.stderr));
+    for node in early {
+        crate::clocks::set_clock(&fleet.cluster, node, -86_400_000);
+        let run = Command::new("timeout").arg("3").args(&fleet.cluster[node].entry.argv).output()?;
+        let said = String::from_utf8_lossy(&run.stderr);
+        assert!(run.status.code() == Some(124) && said.contains("is not valid yet"), "{said}");
+        fleet.cluster.spawn(node)?;
+    }
+    fleet.cluster.spawn(Node::Site(0))?;
+    let waits = async |node: Node| {
+        fs::read_to_string(fleet.cluster[node].entry.data.with_extension("log"))
+            .ok()
+            .filter(|it| it.contains("waiting for the clock"))
+    };
+    for node in early {
+        wait_until("it waits", PATIENCE, async || waits(node).await).await?;
+    }
+    early.into_iter().for_each(|node| crate::clocks::set_clock(&fleet.cluster, node, 0));
+    fleet.until_missing(&[]).await
 }
 
 #[cfg(target_os = "linux")]

@@ -315,7 +315,7 @@ impl Api {
             upload.dating.apply(&mut decoded, &rules, now, safezone_net::machine_now().wall_ms);
         // A source's backlog that no window needs any more is no sign of trouble.
         let is_bygone = upload.claim.is_some() && time_steady_ms.is_none();
-        if lock(&self.shared.core).would_stamp_too_late() {
+        if self.shared.is_too_far_ahead() {
             decoded.drop_all_as_late();
         }
         let Decoded { batch, flaws, .. } = decoded;

@@ -26,6 +26,17 @@ impl Stamp {
         Self { tick, dated: dated.map_or(tick, |dated| dated.min(tick)) }
     }
 
+    /// That of a batch that gets this `tick`, `now`, and may have a time of its `own`.
+    ///
+    /// Ticks in a log never go back, so they run ahead of the present after a quick reboot or a fast clock. The batches of that
+    /// time share a tick, and keep their distance by their dates.
+    pub fn at(tick: Tick, now: Tick, own: Option<Tick>) -> Self {
+        Self::new(
+            tick,
+            Some(own.map_or(now, |own| own.min(now))).filter(|own| tick.since(*own) >= FRESH_TICKS),
+        )
+    }
+
     /// Its date, unless that is its arrival.
     pub fn backdated(self) -> Option<Tick> {
         (self.dated < self.tick).then_some(self.dated)

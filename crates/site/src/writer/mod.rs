@@ -30,7 +30,7 @@ use crate::log::{Log, Segment};
 use crate::sequencer::{Ack, CATCH_UP_TICKS, Unsynced};
 use crate::shared::Shared;
 use crate::state::StateFile;
-use crate::window::{FRESH_TICKS, Pane, Stamp};
+use crate::window::{Pane, Stamp};
 use crate::{files, lock, reserve_file};
 
 /// How often an idle writer does its maintenance, and how often a task that failed is tried again.
@@ -278,7 +278,7 @@ impl Submission {
     /// Works out its age, as it gets the stamp `tick`, and gives its pane with that date.
     fn date(&mut self, now: Now, tick: Tick) -> Pane {
         let own = self.time_steady_ms.map(|ms| Tick::at(u64::try_from(ms + now.offset_ms()).unwrap_or(0)));
-        let stamp = Stamp::new(tick, own.filter(|own| now.tick().since(*own) >= FRESH_TICKS));
+        let stamp = Stamp::at(tick, now.tick(), own);
         self.age_ticks = stamp.age_ticks().try_into().unwrap_or(u32::MAX);
         std::mem::take(&mut self.pane).dated((self.age_ticks > 0).then(|| tick - u64::from(self.age_ticks)))
     }

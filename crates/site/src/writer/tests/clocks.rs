@@ -194,7 +194,7 @@ fn no_more_than_a_window_of_input_piles_up_after_a_guess_that_was_ahead() {
     correct(&mut site, -9 * MINUTE_MS.cast_signed());
     for (minutes, is_turned_away) in [(0, true), (3, true), (2, false)] {
         site.pass(minutes * MINUTE_MS);
-        assert_eq!(lock(&site.writer.shared.core).would_stamp_too_late(), is_turned_away);
+        assert_eq!(site.writer.shared.is_too_far_ahead(), is_turned_away);
     }
 }
 
@@ -307,14 +307,37 @@ fn a_guess_that_a_coordinator_has_only_borrowed_can_still_be_undone() {
     assert_eq!(site.window(), (vec![2, 8], None));
 }
 
-/// See journal/bugs/start-on-a-fast-clock-piles-records-into-one-tick.md.
 #[test]
-#[should_panic(expected = "they share a tick")]
 fn batches_keep_their_distance_after_a_guess_that_can_no_longer_be_undone() {
     let (mut site, _) = site();
     doubt(&site);
     correct(&mut site, -60_000);
-    let first = site.take_x(1).tick;
+    let date = |site: &mut Site| Some(site.take_x(1)).map(|it| it.tick - u64::from(it.age_ticks)).unwrap();
+    let first = date(&mut site);
     site.pass(30_000);
-    assert_ne!(site.take_x(1).tick, first, "they share a tick");
+    assert_eq!(date(&mut site), first + 300, "they share a date");
+}
+
+#[test]
+fn steady_input_is_no_surge_after_a_guess_that_was_ahead_and_can_no_longer_be_undone() {
+    for guessed_s in [1, 20, 200] {
+        let (mut site, _) = site();
+        site.restart_with(&MEAN_OF_X.replace("mean(x)", "count()[10s] + 0 * count()"));
+        let mut counts = Vec::new();
+        for second in 0..guessed_s + 100 {
+            if second == guessed_s {
+                doubt(&site);
+                correct(&mut site, -60_000);
+            }
+            if !site.writer.shared.is_too_far_ahead() {
+                site.take_x(1);
+            }
+            site.pass(900);
+            counts.extend(site.try_seal().map(|sealed| *sealed.sums.iter().min().unwrap()));
+        }
+        assert!(
+            counts.iter().all(|count| *count <= 12) && counts.last() == Some(&10),
+            "{guessed_s}: {counts:?}"
+        );
+    }
 }
