@@ -70,12 +70,13 @@ mod tests {
         let batch = Batch { records: 1, columns: vec![vec![0]], dictionaries, ..Batch::default() };
         ledger
             .add(Ack { site: 3, log: LogId(1), position: 1, tick: Tick(100), dated: Some(Tick(93)) }, &batch);
-        let expected = |tick| match tick {
-            100..=102 => [1, 0],
-            103..=112 => [0, 1],
-            _ => [0, 0],
-        };
         for oracle in Oracle::of_config(&ledger, 0) {
+            let spell = |offset_ticks| if offset_ticks == 0 { 100..=102 } else { 103..=112 };
+            let expected = |tick| {
+                Vec::from_iter(
+                    oracle.rule.windows.iter().map(|it| i128::from(spell(it.offset_ticks).contains(&tick))),
+                )
+            };
             for first in [90, 101, 105] {
                 let check = |Tick(tick), table: &crate::oracle::Table| {
                     assert_eq!(table.sums(0), expected(tick), "at {tick}")

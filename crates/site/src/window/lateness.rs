@@ -1,14 +1,11 @@
-//! The stretches in which a site turned most of its records away as late. Each is a refused gap for the rules that those
-//! records were too old for.
+//! The stretches in which a site turned most of its records away as late. Each is a refused gap.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use safezone_protocol::timing::LATE_SPAN_TICKS;
 use safezone_protocol::{Caveat, Gap, Gaps, TICK_MS, Tick};
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
-
-use super::{Pane, Stamp};
 
 /// Once most records have been late, it takes a share of at most this to end that at once. A share that hovers about
 /// one half would otherwise change every rule's status at every beat.
@@ -34,47 +31,6 @@ impl std::ops::AddAssign for Offered {
     fn add_assign(&mut self, more: Self) {
         self.accepted += more.accepted;
         self.late += more.late;
-    }
-}
-
-/// The [`Lateness`] of every rule.
-#[derive(Clone, Debug, Default)]
-pub(super) struct LatenessByAge {
-    /// That of the rules for which no accepted record has been too old.
-    pub common: Lateness,
-    /// Those of the others, under a greatest age that is their own, or the next above it.
-    pub by_age: BTreeMap<u64, Lateness>,
-}
-
-impl LatenessByAge {
-    pub fn of(&self, max_age_ticks: u64) -> &Lateness {
-        self.by_age.range(max_age_ticks..).next().map_or(&self.common, |(_, lateness)| lateness)
-    }
-
-    pub fn push(&mut self, stamp: Stamp, pane: &Pane, rules: &RuleSet) {
-        let tick = stamp.tick;
-        if stamp.backdated().is_some()
-            && let Some(&class) = rules.max_ages_ticks().range(..=stamp.age_ticks()).next_back()
-        {
-            self.by_age.insert(class, self.of(class).clone());
-        }
-        self.common.push(tick, pane.offered, rules);
-        for (&age, lateness) in &mut self.by_age {
-            let Offered { accepted, late } = pane.offered;
-            let stale = if stamp.age_ticks() >= age { accepted } else { 0 };
-            lateness.push(tick, Offered { accepted: accepted - stale, late: late + stale }, rules);
-        }
-    }
-
-    pub fn seal(&mut self, tick: Tick, rules: &RuleSet) {
-        self.by_age.values_mut().chain([&mut self.common]).for_each(|lateness| lateness.seal(tick, rules));
-    }
-
-    /// Follows an edit.
-    pub fn follow(&mut self, rules: &RuleSet) {
-        let has_own = |age: &u64| self.by_age.range(age..).next().is_some();
-        let ages = rules.max_ages_ticks().into_iter().filter(has_own);
-        self.by_age = ages.map(|age| (age, self.of(age).clone())).collect();
     }
 }
 
@@ -271,9 +227,9 @@ mod tests {
     fn records_of_no_weight_do_not_hide_that_the_others_are_late() {
         let rules = RuleSet::parse("rule = [{ name = 'r', value = 'count()', above = 1 }]").unwrap();
         let batch = safezone_rules::Batch { records: 200, weights: vec![0; 200], ..Default::default() };
-        let mut lateness = LatenessByAge::default();
-        lateness.push(Stamp::new(Tick(1), None), &Pane::of(&rules, &batch).with_late(50), &rules);
+        let mut lateness = Lateness::default();
+        lateness.push(Tick(1), super::super::Pane::of(&rules, &batch).with_late(50).offered, &rules);
         lateness.seal(Tick(1), &rules);
-        assert!(lateness.common.gaps().any(|gap| gap.is_growing));
+        assert!(lateness.gaps().any(|gap| gap.is_growing));
     }
 }

@@ -111,15 +111,6 @@ impl Writer {
         if is_settled { saved.position } else { 0 }
     }
 
-    /// Makes the next recovery read the whole log.
-    pub(super) fn discard_checkpoint(&mut self) -> io::Result<()> {
-        if let Progress::Writing(thread) = std::mem::take(&mut self.checkpoints).progress {
-            let _ = thread.join();
-        }
-        let path = self.data.join(crate::checkpoint::FILE);
-        if path.try_exists()? { std::fs::remove_file(path) } else { Ok(()) }
-    }
-
     /// A checkpoint of another log is of no use.
     fn saved_checkpoint(&self) -> Saved {
         Some(self.checkpoints.saved).filter(|saved| saved.log == self.state.get().log).unwrap_or_default()
@@ -168,7 +159,7 @@ impl Writer {
     }
 
     /// The window holds only durable batches, and this thread has noted the keys of all those.
-    fn take_checkpoint(&self) -> Checkpoint {
+    pub(super) fn take_checkpoint(&self) -> Checkpoint {
         let window = lock(&self.shared.core).sequencer.window().clone();
         let keys = self.keys.pack_through(window.position());
         let catalog = lock(&self.shared.catalog);

@@ -1,6 +1,7 @@
-//! Going over from `--config` to the fleet's rules.
+//! Going over to the fleet's rules from ones that were out of date: those of `--config`, or from before an edit that the site missed.
 //!
-//! An edit of a field's `path` keeps its sums, since the old path was right at the time. That of an old `--config` was not.
+//! An edit of a field's `path` keeps its sums, since the old path was right at the time. It was not for
+//! batches that came well after the edit.
 
 use std::io;
 use std::path::Path;
@@ -26,7 +27,7 @@ impl Writer {
         self.replace_seed(rules)
     }
 
-    /// The same with the rules of its first leader.
+    /// The same with the rules of a leader.
     pub(super) fn correct_seed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
         self.repair().and_then(|()| self.save_position())?;
         self.replace_seed(rules)?;
@@ -56,7 +57,6 @@ impl Writer {
                     ?fields,
                     "the fleet reads these fields from other paths, so the records so far lack them"
                 );
-                self.discard_checkpoint()?;
                 Misread::save_more(&self.data, seed.digest(), self.durable_position(), fields)?;
             }
         }

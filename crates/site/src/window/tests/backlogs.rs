@@ -96,14 +96,3 @@ fn a_source_that_always_trails_takes_about_the_room_of_one_that_does_not() {
     };
     assert!(saved_bytes(1200) < 2 * saved_bytes(0), "{} and {}", saved_bytes(1200), saved_bytes(0));
 }
-
-#[test]
-fn only_the_rules_for_which_most_records_are_too_old_are_blind() {
-    let mut site = Site::new(rules(&[("mean(x)", 20, ""), ("mean(x)", 60, ""), ("mean(x)", 20, BY_KEY)]));
-    for _ in 0..30 {
-        site.take_aged("a", 1, 30);
-        site.seal();
-    }
-    let blind = site.seal().gaps.into_iter().map(|(rule, gaps)| (rule, gaps.has(&Caveat::LateRecords)));
-    assert_eq!(Vec::from_iter(blind), [(0, true), (2, true)]);
-}

@@ -123,7 +123,7 @@ impl Site {
     fn seal(&mut self) -> SealedTick {
         let schedule = Schedule::for_lease(self.window.rules().lease_ms());
         let sealed = self.window.seal(self.tick, |rule, tick| schedule.seals_groups_at(rule, tick));
-        let caveats = causes(&sealed);
+        let caveats = sealed.caveats();
         for (index, rule) in sealed.rules.rules().iter().enumerate() {
             let caveat = caveats.iter().find(|(other, _)| *other == index).map(|(_, caveat)| caveat);
             if caveat.is_some_and(|caveat| *caveat != Caveat::TooManyGroups) {
@@ -164,13 +164,6 @@ impl Site {
         self.tick = self.tick + 1;
         sealed
     }
-}
-
-/// As [`SealedTick::caveats`], but for late records, which leave the sums exact.
-fn causes(sealed: &SealedTick) -> Vec<(usize, Caveat)> {
-    let mut sealed = sealed.clone();
-    sealed.gaps.iter_mut().for_each(|(_, gaps)| gaps.retain(|gap| gap.cause != Caveat::LateRecords));
-    sealed.caveats()
 }
 
 type Settings = (&'static str, u64, &'static str);
@@ -236,7 +229,7 @@ proptest! {
             }
         }
         site.fill();
-        prop_assert!(causes(&site.seal()).iter().all(|(_, caveat)| *caveat == Caveat::TooManyGroups));
+        prop_assert!(site.seal().caveats().iter().all(|(_, caveat)| *caveat == Caveat::TooManyGroups));
     }
 }
 

@@ -2,6 +2,7 @@
 
 #![allow(clippy::cast_possible_truncation, reason = "a test makes its own data")]
 
+mod backlogs;
 mod categories;
 mod checkpoints;
 mod clocks;
@@ -138,6 +139,14 @@ impl Site {
         self.offer(None, ndjson).unwrap().1
     }
 
+    /// Takes a batch whose own time is so long ago.
+    fn take_aged(&mut self, key: Option<&str>, ndjson: &str, age_ms: u64) -> Receipt {
+        let (batch, mut outcome) = self.submission(key, ndjson);
+        let time_steady_ms = Some(lock(&self.now).steady_ms.cast_signed() - age_ms.cast_signed());
+        self.writer.commit_all(vec![Submission { time_steady_ms, ..batch }]);
+        outcome.try_recv().unwrap().unwrap().1
+    }
+
     fn take_x(&mut self, x: i64) -> Receipt {
         self.take(&format!("{{\"x\": {x}}}"))
     }
@@ -180,6 +189,10 @@ impl Site {
         }
         let sealed = self.try_seal().unwrap();
         (sealed.sums.clone(), sealed.caveats().first().map(|(_, caveat)| caveat.clone()))
+    }
+
+    fn save_checkpoint(&self) {
+        self.writer.take_checkpoint().write(self.dir.path()).unwrap();
     }
 
     fn segments(&self) -> Vec<PathBuf> {

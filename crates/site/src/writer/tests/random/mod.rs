@@ -19,16 +19,19 @@ struct Run {
     rng: StdRng,
     site: Site,
     config: Config,
+    /// Each has its date as its tick.
     records: Vec<Record>,
+    has_backlogs: bool,
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_backlogs: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let kinds = [Kind::East, Kind::Mix, Kind::Each, Kind::Origins, Kind::Quiet, Kind::Quiet];
         let rules = kinds.map(|kind| Rule::new(kind, *WINDOWS.choose(&mut rng).unwrap())).into();
         let config = Config { origins: ORIGINS[..3].into(), rules };
-        let mut run = Self { rng, site: Site::new(&config.source()), config, records: Vec::new() };
+        let mut run =
+            Self { rng, site: Site::new(&config.source()), config, records: Vec::new(), has_backlogs };
         run.take(0..CUSTOMERS);
         run
     }
@@ -47,9 +50,17 @@ impl Run {
         let line = |Record { who, origin, status, x, .. }: &Record| {
             format!(r#"{{"who": "{who}", "origin": "{origin}", "status": {status}, "x": {x}}}"#)
         };
-        let receipt = self.site.take(&records.iter().map(line).collect::<Vec<_>>().join("\n"));
+        let most_ms =
+            self.has_backlogs.then(|| *[1, 40_000, 8 * MINUTE_MS, 90 * MINUTE_MS].choose(rng).unwrap());
+        let age_ms = most_ms.map_or(0, |most_ms| rng.random_range(0..most_ms));
+        let receipt =
+            self.site.take_aged(None, &records.iter().map(line).collect::<Vec<_>>().join("\n"), age_ms);
         for record in records {
-            self.records.push(Record { tick: receipt.tick.0, position: receipt.position, ..record });
+            self.records.push(Record {
+                tick: receipt.tick.0 - u64::from(receipt.age_ticks),
+                position: receipt.position,
+                ..record
+            });
             self.config.rules.iter_mut().for_each(|rule| rule.note(self.records.last().unwrap()));
         }
     }
@@ -150,9 +161,13 @@ fn check(sealed: &SealedTick, index: usize, rule: &Rule, truth: BTreeMap<String,
 }
 
 fn run(seeds: std::ops::Range<u64>) {
+    run_with(seeds, false);
+}
+
+fn run_with(seeds: std::ops::Range<u64>, has_backlogs: bool) {
     for seed in seeds {
         println!("seed {seed}");
-        let mut run = Run::new(seed);
+        let mut run = Run::new(seed, has_backlogs);
         (0..120).for_each(|_| run.step());
         run.check();
     }
@@ -161,6 +176,17 @@ fn run(seeds: std::ops::Range<u64>) {
 #[test]
 fn no_mix_of_edits_and_restarts_loses_a_sum_or_forgets_a_key() {
     run(0..16);
+}
+
+#[test]
+fn nor_does_any_with_backlogs() {
+    run_with(0..16, true);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn nor_does_any_of_a_thousand_more_with_backlogs() {
+    run_with(16..1016, true);
 }
 
 #[test]

@@ -87,7 +87,8 @@ impl Rule {
 
     pub fn note(&mut self, record: &Record) {
         if self.kind == Kind::Quiet && self.counts(record) {
-            self.remembered.insert(record.who.clone(), record.tick);
+            let last = self.remembered.entry(record.who.clone()).or_default();
+            *last = record.tick.max(*last);
         }
     }
 
