@@ -9,7 +9,7 @@ use safezone_net::link::{Dialer, Membership};
 use safezone_protocol::message::lookup::{Answer, Found, Lookup, Question};
 use safezone_protocol::message::{FromSite, Order, ToSite};
 use safezone_protocol::site::{Output, Site};
-use safezone_protocol::{Caveat, CoordinatorId, Edition, Now, SealedTick, Workers, source_lists};
+use safezone_protocol::{Caveat, CoordinatorId, Edition, Now, SealedTick, TICK_MS, Workers, source_lists};
 use safezone_rules::RuleSet;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -41,7 +41,7 @@ enum Event {
     Down,
 }
 
-/// Whether the rules that the site began with are the fleet's.
+/// Whether the rules that have read the site's latest batches were the fleet's at the time.
 #[derive(Clone, Copy, PartialEq)]
 enum Seed {
     /// The next leader's rules will tell.
@@ -233,9 +233,22 @@ impl Uplink {
             let is_newer = self.edition.borrow().is_none_or(|own| own.since < order.edition.since);
             self.seed = if is_newer { Seed::Unchecked } else { Seed::Checked };
         }
+        if self.seed == Seed::Checked
+            && order.rules_digest != self.rules.digest()
+            && self.has_missed(order.edition)
+        {
+            self.seed = Seed::Unchecked;
+        }
         if self.seed == Seed::Unchecked && order.rules_digest == self.rules.digest() {
             self.seed = Seed::Checked;
         }
+    }
+
+    /// Whether it has taken batches for over a lease since an edit, by rules from before it.
+    fn has_missed(&self, edit: Edition) -> bool {
+        self.edition.borrow().is_some_and(|own| own.since < edit.since)
+            && lock(&self.shared.core).sequencer.last_stamp()
+                > Some(edit.since + self.rules.lease_ms() / TICK_MS)
     }
 
     fn check_seed(&mut self, rules: &Arc<RuleSet>) {

@@ -1,4 +1,4 @@
-//! The fields that a new site read from other paths than the fleet does, because its `--config` was out of date.
+//! The fields that a site read from other paths than the fleet did, because its `--config` was out of date or it had missed an edit.
 
 use std::io;
 use std::path::Path;
@@ -24,7 +24,7 @@ impl Misread {
         frame::write_file(&data.join(FILE), &all)
     }
 
-    /// Those of the segment that begins at this position, and was read by the rules with this digest.
+    /// Those of the batches up to or from this position that were read by the rules with this digest.
     pub fn fields(&self, digest: u64, position: u64) -> Vec<String> {
         self.0.iter().filter(|it| it.0 == digest && position <= it.1).flat_map(|it| it.2.clone()).collect()
     }

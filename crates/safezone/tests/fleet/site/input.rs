@@ -319,6 +319,33 @@ async fn expect_a_lacking_field_and_no_incident(cluster: &Cluster) {
 }
 
 #[tokio::test]
+async fn a_member_that_learns_late_of_a_new_path_does_not_count_what_it_read_meanwhile() {
+    for sends_meanwhile in [true, false] {
+        let config = format!("lease = '1s'\n{CONFIG}");
+        let mut cluster = fleet(&config, &[]).await;
+        answer(post(&cluster, "/v1/records").body(r#"{"x": 1}"#)).await;
+        status(&cluster, "SAFE").await;
+        cluster[SITE].kill();
+        let edit = cluster.http().put(format!("{}/v1/config", cluster.url(COORDINATOR)));
+        let edit = edit.body(config.replace("'number'", "'number', path = 'y'"));
+        edit.send().await.unwrap().error_for_status().unwrap();
+        let late_from = clock::unix_ms() / 100 + 15;
+        cluster[COORDINATOR].pause();
+        cluster.restart(SITE).await.unwrap();
+        let is_late = async || sealed(&cluster).await.filter(|(tick, _)| *tick > late_from);
+        wait_until("a lease has passed since the edit", PATIENCE, is_late).await.unwrap();
+        if sends_meanwhile {
+            answer(post(&cluster, "/v1/records").body(r#"{"x": 900, "y": 1}"#)).await;
+        }
+        cluster[COORDINATOR].resume();
+        match sends_meanwhile {
+            true => expect_a_lacking_field_and_no_incident(&cluster).await,
+            false => assert_eq!(status(&cluster, "SAFE").await["value"], 1.0),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_retired_site_is_not_told_the_rules() {
     let cluster = Cluster::start(Spec::new(BINARY, CONFIG, 2)).await.unwrap();
     let change = serde_json::from_value(json!({"retire": ["site-1"]})).unwrap();

@@ -81,14 +81,30 @@ fn records_that_an_old_seed_has_weighed_otherwise_are_lost_input_for_one_window(
     }
 }
 
-/// The edit was made before this record came. See journal/bugs/new-site-reads-records-by-its-old-seed-file.md.
 #[test]
-#[should_panic(expected = "it counts what it has read by the old path")]
-fn a_member_that_learns_late_of_a_new_path_does_not_count_what_it_read_meanwhile() {
-    let mut site = Site::new(&first_rules());
+fn a_field_that_was_misread_costs_the_other_rules_nothing_of_a_checkpoint() {
+    let others = "[[rule]]\nname = 'all'\nvalue = 'count()[1h]'\nabove = 1\n\
+                  [[rule]]\nname = 'each'\nvalue = 'count()[1h]'\nby = ['x']\nabove = 1\n";
+    let (fleets, mut site) = (format!("{MEAN_OF_X}{others}"), Site::new(&(first_rules() + others)));
     site.writer.keep_state(&Requests { term: Some(Term(1)), ..Requests::default() });
+    site.take(r#"{"first": 1}"#);
+    site.idle(30);
     site.take(r#"{"first": 900, "x": 20}"#);
-    site.pass(20_000);
-    super::rules::install(&mut site, MEAN_OF_X);
-    assert_ne!(site.window(), (vec![1, 900], None), "it counts what it has read by the old path");
+    site.pass(5000);
+    site.try_seal();
+    site.save_checkpoint();
+    site.pass(5000);
+    site.writer.correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into()).unwrap();
+    site.take_x(20);
+    for minutes in [0, 0, 1] {
+        site.idle(minutes);
+        assert_eq!(site.window(), (vec![1, 20, 3], Some(safezone_protocol::Caveat::LacksField("x".into()))));
+        let sealed = site.seal_groups();
+        assert_eq!(Vec::from_iter(sealed.gaps.iter().map(|(rule, _)| *rule)), [0, 2]);
+        assert_eq!(
+            Vec::from_iter(sealed.groups[0].1.iter().map(|(_, key, _)| String::from_iter(key.values()))),
+            ["20"]
+        );
+        site.restart_with(&fleets);
+    }
 }
