@@ -223,6 +223,10 @@ impl World<'_> {
                 self.sites[*site].late_percent = *percent;
                 self.healed_ms = self.healed_ms.max(when.end + LATE_SPAN_TICKS * TICK_MS);
             }
+            Fault::Backlog(site, holdup) => {
+                self.sites[*site].backlog.begin(*holdup, when.end);
+                self.healed_ms = self.healed_ms.max(when.end + holdup.lingers_ms(when.end - when.start));
+            }
             Fault::StoreStall => self.stall_store(when),
             Fault::StoreRollback(transactions) => {
                 self.outside.store.roll_back(*transactions);

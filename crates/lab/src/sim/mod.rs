@@ -5,6 +5,7 @@
 //! One seed decides everything, so any run can be replayed.
 
 mod agenda;
+mod backlogs;
 mod clients;
 mod draw;
 mod failovers;
@@ -37,6 +38,7 @@ use std::io::Write;
 
 pub use self::agenda::Detail;
 use self::agenda::Trace;
+pub use self::backlogs::Holdup;
 pub use self::draw::{Feature, Generator};
 pub use self::failovers::{FailoverReport, Failovers};
 pub use self::flows::Flow;

@@ -289,6 +289,8 @@ pub enum Fault {
     Drought(Vec<usize>),
     /// This many in a hundred of a site's batches are too old, and it turns their records away.
     LateInput(usize, u64),
+    /// A site's shippers hold batches back, and then send them with their own time.
+    Backlog(usize, super::Holdup),
     /// The store answers nobody.
     StoreStall,
     /// The store forgets its last few transactions.

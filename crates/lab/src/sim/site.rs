@@ -13,10 +13,11 @@ use safezone_rules::{Batch, RuleSet};
 use safezone_simnet::{Link, Network, Node, Segment, Socket};
 use safezone_site::RECORD_TICKS;
 use safezone_site::sequencer::{Horizon, Sequencer, Unsynced};
-use safezone_site::window::{Fill, Pane, Window};
+use safezone_site::window::{Fill, Pane, Stamp, Window};
 
 use super::Lie;
 use super::agenda::{Clock, Detail};
+use super::backlogs::Backlog;
 use super::plan::Disk;
 use super::world::{Input, Outside};
 use crate::oracle::Ack;
@@ -58,6 +59,7 @@ pub struct SiteHost {
     pub started_ms: u64,
     /// How many in a hundred of its batches are too old.
     pub late_percent: u64,
+    pub backlog: Backlog,
     pub lie: Option<Lie>,
     /// The fleet's time as its last process knew it, unless the machine has rebooted since.
     pub kept: Option<clock::Clock>,
@@ -94,6 +96,8 @@ struct Log {
 #[derive(Clone)]
 struct Entry {
     tick: Tick,
+    /// Its date, if that is earlier.
+    dated: Option<Tick>,
     position: u64,
     batch: Arc<Batch>,
     /// How many more records came with it, and were turned away.
@@ -124,6 +128,7 @@ impl SiteHost {
             is_disk_full: false,
             started_ms: 0,
             late_percent: 0,
+            backlog: Backlog::default(),
             lie: None,
             kept: None,
             node,
@@ -150,6 +155,7 @@ impl SiteHost {
     pub fn backdate(&mut self, outside: &mut Outside, tick: Tick, batch: Batch) {
         let entry = Entry {
             tick,
+            dated: None,
             position: self.log.entries.len() as u64 + 1,
             batch: Arc::new(batch),
             late: 0,
@@ -302,7 +308,22 @@ impl SiteHost {
         self.links.get(&coordinator).is_some_and(|(link, _)| network.is_half_open(link.socket))
     }
 
-    pub fn ingest(&mut self, outside: &mut Outside, mut batch: Batch) {
+    /// Takes what its shippers send in this tick, in which they may have a new batch. Says whether they hold that back.
+    pub fn feed(&mut self, outside: &mut Outside, new: Option<Batch>, is_running: bool) -> bool {
+        let (now_ms, has_new) = (outside.agenda.now_ms, new.is_some());
+        let new = new.and_then(|batch| self.backlog.pass(now_ms, batch));
+        let is_held = has_new && new.is_none();
+        if is_running && self.process.is_some() {
+            for (batch, age_ms) in
+                new.map(|batch| (batch, 0)).into_iter().chain(self.backlog.take_due(now_ms))
+            {
+                self.ingest(outside, batch, age_ms);
+            }
+        }
+        is_held
+    }
+
+    fn ingest(&mut self, outside: &mut Outside, mut batch: Batch, age_ms: u64) {
         let now = self.now(outside);
         let Some(process) = &mut self.process else { return };
         let mut late = 0;
@@ -312,7 +333,9 @@ impl SiteHost {
             batch.columns.iter_mut().for_each(Vec::clear);
         }
         let rules = (process.sequencer.rules(now).clone(), process.sequencer.rules_since());
-        let mut entry = Entry { tick: Tick(0), position: 0, batch: Arc::new(batch), late, rules };
+        let own = Tick::at(now.unix_ms - age_ms);
+        let dated = Stamp::at(process.sequencer.open_tick(), now.tick(), Some(own)).backdated();
+        let mut entry = Entry { tick: Tick(0), dated, position: 0, batch: Arc::new(batch), late, rules };
         let pane = entry.pane(&entry.rules.0);
         let group = process.sequencer.stamp(now, vec![pane]);
         (entry.tick, entry.position) = (group.tick(), group.span().last);
@@ -630,13 +653,13 @@ impl Entry {
     }
 
     fn pane(&self, rules: &RuleSet) -> Pane {
-        Pane::of(rules, &self.batch).with_late(self.late)
+        Pane::of(rules, &self.batch).with_late(self.late).dated(self.dated)
     }
 
     fn acknowledge(&self, outside: &mut Outside, site: usize, log: LogId) {
         outside
             .record
             .ledger
-            .add(Ack { site, log, position: self.position, tick: self.tick, dated: None }, &self.batch);
+            .add(Ack { site, log, position: self.position, tick: self.tick, dated: self.dated }, &self.batch);
     }
 }

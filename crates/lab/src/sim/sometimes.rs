@@ -238,6 +238,7 @@ impl Coverage {
             || generator.has_gaps
             || generator.has_wrong_clocks
             || generator.has_restores
+            || generator.has_backlogs
             || generator.has_tables;
         match missed.next().filter(|_| self.runs >= SEEDS_TO_REACH_ALL && !is_of_one_kind) {
             Some(state) => anyhow::bail!(

@@ -355,8 +355,10 @@ impl<'a> World<'a> {
         } else if batch.records > 0 {
             self.outside.offer(site, Tick::at(self.outside.agenda.now_ms), &batch);
         }
-        if batch.records > 0 && self.droughts[site] == 0 && !self.stopped.contains(&Node::Site(site)) {
-            self.sites[site].ingest(&mut self.outside, batch);
+        let batch = Some(batch).filter(|batch| batch.records > 0 && self.droughts[site] == 0);
+        let is_running = !self.stopped.contains(&Node::Site(site));
+        if self.sites[site].feed(&mut self.outside, batch, is_running) {
+            self.note_drought(site);
         }
     }
 

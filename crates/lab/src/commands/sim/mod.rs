@@ -126,6 +126,9 @@ struct Generator {
     /// Have every coordinator stop in every seed, and start again on an earlier state of the store
     #[arg(long, conflicts_with_all = ["never_whole", "rolling", "still", "gaps", "like"])]
     restores: bool,
+    /// Have shippers hold batches back in every seed, and send them later with their own time
+    #[arg(long, conflicts_with_all = ["never_whole", "rolling", "still", "gaps", "like"])]
+    backlogs: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
     // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
     // it.
@@ -166,6 +169,7 @@ impl Generator {
             has_gaps: self.gaps,
             has_wrong_clocks: self.clocks,
             has_restores: self.restores,
+            has_backlogs: self.backlogs,
             has_checkpoints: self.checkpoints,
             without: self.without.clone(),
         }

@@ -3,6 +3,7 @@
 //! Each seed leaves out most of what can be drawn, so that the rest meet each other more often.
 
 mod absences;
+mod backlogs;
 mod churn;
 mod clocks;
 mod config;
@@ -81,6 +82,8 @@ pub struct Generator {
     pub has_wrong_clocks: bool,
     /// Whether every seed restores the store from a backup.
     pub has_restores: bool,
+    /// Whether shippers hold batches back in every seed, and send them later with their own time.
+    pub has_backlogs: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
     /// What is never drawn.
@@ -109,6 +112,7 @@ impl Generator {
             ("successions", self.has_successions),
             ("restores", self.has_restores),
             ("dense", self.is_dense),
+            ("backlogs", self.has_backlogs),
             ("checkpoints", self.has_checkpoints),
         ];
         kinds.into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
@@ -141,6 +145,7 @@ impl Generator {
             && !self.has_successions
             && !self.has_restores
             && !self.has_wrong_clocks
+            && !self.has_backlogs
             && !is_crowded
             && !self.is_large
             && !self.is_dense
@@ -212,6 +217,9 @@ impl Generator {
         let tabled = self.has_tables.then(|| tables::add(&mut dice, &plan, &mut next_configs, &mut troubles));
         if self.has_restores {
             restores::add(&mut dice.fork(), &plan, &mut troubles);
+        }
+        if self.has_backlogs {
+            backlogs::add(&mut dice.fork(), &plan, &mut troubles);
         }
         let (episodes, keeps_served) = (troubles.into_episodes(), self.has_restores && !dice.one_in(3));
         let plan = tabled.unwrap_or(plan);

@@ -83,6 +83,11 @@ impl<'a> Troubles<'a> {
         Self { dice, plan, crossings, culprit, story_ms, reserved_ms: 0..0, episodes: Vec::new() }
     }
 
+    /// Those so far.
+    pub fn episodes(&self) -> &[Episode] {
+        &self.episodes
+    }
+
     pub fn into_episodes(mut self) -> Vec<Episode> {
         self.episodes.sort_by_key(|episode| episode.at_ms);
         self.episodes

@@ -159,6 +159,7 @@ fn sites_of(fault: &mut Fault) -> &mut [usize] {
         | SlowDisk(site)
         | FullDisk(site)
         | LateInput(site, _)
+        | Backlog(site, _)
         | Duplicate(site)
         | Clone(site)
         | Relabel(site, _)

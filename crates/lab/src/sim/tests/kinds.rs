@@ -34,6 +34,13 @@ fn the_first_12_fleets_that_start_on_wrong_clocks_break_no_promise() {
 }
 
 #[test]
+fn the_first_24_fleets_with_backlogs_break_no_promise() {
+    let generator = Generator { has_backlogs: true, ..Generator::default() };
+    assert_keep_the_promises(0..12, &generator);
+    assert_keep_the_promises(12..24, &Generator { has_checkpoints: true, ..generator });
+}
+
+#[test]
 fn the_first_fleet_of_800_sites_breaks_no_promise() {
     assert_keep_the_promises(0..1, &Generator { is_large: true, ..Generator::default() });
 }
