@@ -1,0 +1,70 @@
+# A batch enters on arrival and leaves by its own time
+
+**The problem.** At b222729a a record counted from the tick of its arrival for a whole window. After a shipper's pause of 15 s,
+a window of 30 s came to hold 45 s of traffic, and a steady 100 requests a second paged a limit of 130. To keep old backlogs out, each rule
+had a greatest age, a site guessed whether old records were "most of the input", and `scrape`'s backlog was given five times its length as an age.
+Those guesses dropped timeouts, which servers date by their start. Five known issues were one side or the other of that trade.
+
+## What we considered
+
+The first two rows are from a model in the review of b222729a, and were not built here.
+
+| Way | A rate of 100 after a backlog of 15 s | 20% time out after 30 s | 30% time out after 65 s |
+|---|--:|--:|--:|
+| By arrival, with greatest ages | 147 | 0.205 | 0 |
+| Each line by its stated time | 100 | 0.115 | 0 |
+| **Each batch by one time** | 100 | 0.205 | 0.297 |
+
+A window that goes by each line's time always lacks the slow requests that are still running, and those are the ones that fail.
+So a batch has one date: the end of its source's interval, or its newest record. Changing a sealed tick was never an option, since floors
+and cuts rest on it. The batch therefore has two ticks, and only its leaving moves.
+
+## Where a backdated batch is kept
+
+| Way | |
+|---|---|
+| A second map of panes beside each queue | Not built. Sliding, saving, and beginning a total for an edited rule would each need a second path |
+| One allocation for each pane, so that any can be replaced | Not built. It is about 56 bytes a pane where a packed one has 5 to 30, for 6,000 panes a track and 800 sites in a backtest |
+| **Insert into the packed queue** | Each pane gained one byte of length, so that a search skips its sums. Everything after the insertion is the code that was there |
+
+A keyed pane that has closed takes more cells as another part. With a step of ten minutes and a source that always trails, that would be
+6,000 parts that name the same keys. So parts of about one size are joined, as in a log-structured merge.
+`a_source_that_always_trails_takes_about_the_room_of_one_that_does_not` holds that.
+
+Edits needed no change, which we had not expected. A batch goes into the generation that is running when it arrives, and a fill reads the log by arrival.
+No date is later than its arrival, so whatever reaches back far enough by arrival has every batch that counts.
+A batch that is too old for one track raises that track's mark of released panes, so a longer window knows that it must read the log.
+
+## Which batches a cut names
+
+Dates no longer rise with positions. The first guess was to name exactly the least and the greatest position that count. That needs a last position
+in every pane, and so new types all through the checkpoint. For a rule with two offsets it also needs a range query across tracks with different steps.
+Bounds are enough, since the dates say which batches between them count. A pane holds the first position in it *or in any later pane*,
+which an insertion never changes. Only a rule whose every window has an offset needs more, and one number does it: the last backdated batch.
+
+## What went
+
+The age of each record in the log and in `Batch`, the classes of stale records and a copy of every track for each class, each rule's greatest age,
+the six minutes, the count of whether old records are most of the last 10 s, and the fifth of a window. `max_age` stays, as an order to judge each
+record by its text. The examples no longer set it, since it loses timeouts and any backlog beyond it.
+
+Format 3's stale part is not read. For at most one window after an upgrade, a record that b222729a accepted for a long rule alone also counts in a short one.
+Turning those ages into dates was weighed: `scrape`'s were not ages at all. `audit` gives no verdict on a window with such a record.
+
+## Two more bugs that a date mends
+
+- **Ticks that run ahead.** After a quick reboot or a fast clock, new batches share one tick. They are now dated by the true time, and keep their distance.
+  That alone would double the traffic wherever the fast clock has already stamped batches for that time, so there they are late.
+  Taking the wrongly stamped batches out of a checkpoint was weighed, and not built.
+- **A disk that stalls.** A batch's own time is kept by the steady clock until it is stamped, so its wait for the disk does not move it.
+
+## What is left
+
+A shipper with no name is believed about its records' times.
+
+| One history | The other | We take it for |
+|---|---|---|
+| Its clock is 30 s slow | Its records come 30 s late | The second, so a total over a minute reads half |
+| A batch holds a minute of backlog | It holds this second's requests, and slow ones that began a minute ago | The second, so that backlog is a surge |
+
+`?check_age=false` mends the first, and naming the source mends both.
