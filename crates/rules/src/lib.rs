@@ -253,11 +253,6 @@ impl RuleSet {
         self.rules().iter().map(Rule::max_age_ticks).min().unwrap_or(0)
     }
 
-    /// Each distinct [`Rule::max_age_ticks`].
-    pub fn max_ages_ticks(&self) -> BTreeSet<u64> {
-        self.rules().iter().map(Rule::max_age_ticks).collect()
-    }
-
     /// The declared fields, by name.
     pub fn fields(&self) -> &[Field] {
         &self.fields

@@ -98,11 +98,10 @@ impl Series {
         if rows.keys.is_empty() {
             return;
         }
+        self.note_keys(rows);
         let table = self.open.entry(tick).or_default();
         for (key, sums) in rows.iter() {
             self.dims = sums.len();
-            self.has_key.resize(self.has_key.len().max(key as usize + 1), false);
-            self.has_key[key as usize] = true;
             let start = key as usize * sums.len();
             table.resize(table.len().max(start + sums.len()), 0);
             table[start..].iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
@@ -112,6 +111,19 @@ impl Series {
         {
             let packed = pack(dense_rows(&table, self.dims));
             self.packed.entry(tick).or_default().push(packed);
+        }
+    }
+
+    /// The same with all the rows of a tick at once, which takes no room for the keys that it lacks.
+    pub fn add_whole(&mut self, tick: u64, rows: &Rows) {
+        self.note_keys(rows);
+        self.append(tick, rows);
+    }
+
+    fn note_keys(&mut self, rows: &Rows) {
+        for &key in &rows.keys {
+            self.has_key.resize(self.has_key.len().max(key as usize + 1), false);
+            self.has_key[key as usize] = true;
         }
     }
 

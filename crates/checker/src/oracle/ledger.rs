@@ -144,18 +144,22 @@ impl Ledger {
             });
             return self.add_to_site(ack, &vec![0; panes.len()], &[]);
         }
-        self.add_to_total(ack.tick, panes, groups);
+        self.add_up(ack.tick, panes, groups, Series::add);
         self.add_to_site(ack, panes, groups);
     }
 
     /// Half of [`Self::add_sums`]. A replay, whose cuts name no batches, adds up all sites and calls this once.
     pub fn add_to_total(&mut self, tick: Tick, panes: &[i128], groups: &[Rows]) {
+        self.add_up(tick, panes, groups, Series::add_whole);
+    }
+
+    fn add_up(&mut self, tick: Tick, panes: &[i128], groups: &[Rows], add: fn(&mut Series, u64, &Rows)) {
         let Entries { totals, keyed, .. } = &mut self.entries;
         let total = totals.entry(tick.0).or_default();
         total.resize(total.len().max(panes.len()), 0);
         total.iter_mut().zip(panes).for_each(|(total, sum)| *total += sum);
         keyed.resize_with(keyed.len().max(groups.len()), Series::default);
-        keyed.iter_mut().zip(groups).for_each(|(series, rows)| series.add(tick.0, rows));
+        keyed.iter_mut().zip(groups).for_each(|(series, rows)| add(series, tick.0, rows));
     }
 
     /// The other half, which a replay needs only for the sites that go down.
