@@ -102,6 +102,8 @@ def acknowledgements_hold(record, truth):
             is_whole = answer["accepted"] == body["records"] and all(answer.get(key, 0) == body[key] for key in ("rejected", "late", "unreadable"))
             # The fleet's time is kept in whole milliseconds.
             is_timely = (ack["sent"] - 1) // TICK_MS <= answer["tick"] <= (ack["at"] + SKEW_MS) // TICK_MS
+            # Only a batch with times is dated, and never before the second in which it was written.
+            is_timely &= "dated_tick" not in answer or "written" in body and body["written"] - SKEW_MS - TICK_MS <= answer["dated_tick"] * TICK_MS
             yield verdict(ack["at"], is_whole and is_timely, f"{site}: wrong count or tick in {answer}")
             if before is None:
                 continue
@@ -249,7 +251,8 @@ def flaws_of(status, seen_at, cut, truth):
         acks = truth.acks[part["site"]][slice(*truth.span(part["site"], tick))]
         if any(loss["node"] == part["site"] for loss in losses):
             acks = [ack for ack in acks if ack["answer"]["log"] == part["log"]]
-        bodies += [truth.record["body"][ack["body"]] for ack in acks]
+        acks = list(itertools.dropwhile(lambda ack: truth.has_left(ack, tick), acks))
+        bodies += [truth.record["body"][ack["body"]] for ack in acks if not truth.has_left(ack, tick)]
         answers = [ack["answer"] for ack in acks]
         due = (answers[0]["position"], answers[-1]["position"]) if answers else (None, None)
         if (part["first"], part["last"]) != due or any(answer["log"] != part["log"] for answer in answers):

@@ -161,7 +161,7 @@ def batches_named_by(cut, truth):
         named = [ack for ack in acks if part["first"] <= ack["answer"]["position"] <= part["last"]]
         if len(named) != part["last"] - part["first"] + 1:
             return None
-        bodies += [truth.record["body"][ack["body"]] for ack in named]
+        bodies += [truth.record["body"][ack["body"]] for ack in named if not truth.has_left(ack, cut["tick"])]
     return bodies
 
 

@@ -130,11 +130,12 @@ class Traffic:
         rates = [self.rate(region or REGIONS[0]), *map(self.rate, CUSTOMERS[1:-1]), 1]
         counts = {name: [size, sum(draw() < rate for _ in range(size))] for name, size, rate in zip(CUSTOMERS, sizes, rates) if size}
         counts |= {name: [1, 0] for name in self.random.sample(CALM_CUSTOMERS, 3)}
+        written = now_ms() // 1000 * 1000
         lines = [line(name, 503) * errors + line(name, 200) * (size - errors) for name, (size, errors) in counts.items()]
         # Either of these would make globex fire if it were counted.
         late, unreadable = (30 * (draw() < 0.2) for _ in range(2))
         lines += [line("globex", 503, self.late_by_s) * late, line("globex", "oops") * unreadable]
-        facts = dict(records=sum(size for size, _ in counts.values()) + unreadable, late=late, unreadable=unreadable, requests=counts)
+        facts = dict(records=sum(size for size, _ in counts.values()) + unreadable, late=late, unreadable=unreadable, requests=counts, written=written)
         return ("".join(lines).encode(), {"Content-Type": "application/x-ndjson"}), facts
 
 

@@ -80,6 +80,10 @@ class Load:
                     self.record.add("trouble", what=f"{site.name} took no batch for 90 s: {reply}")
                     return
                 time.sleep(PAUSE_S)
+            facts = self.record["body"][body]
+            if reply[1]["accepted"] == 0 and "written" in facts and now_ms() - facts["written"] >= (self.window_ticks - 2) * TICK_MS:
+                # It has waited for so long that it is outside the window.
+                body = self.add_body(self.bodies[body], dict(records=0, late=facts["records"] + facts["late"], unreadable=facts["unreadable"]))
             self.record.add("ack", site=site.name, key=key, body=body, sent=sent, at=now_ms(), answer=reply[1])
         counts = self.record["body"][body]["sums"][:4]
         with self.counts_lock:

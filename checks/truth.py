@@ -68,8 +68,8 @@ class Truth:
 
     def requests(self, sites, customer):
         """For each tick, the requests and the errors in the window. With no customer, those of all."""
-        sent = ((ack["answer"]["tick"], self.record["body"][ack["body"]]["requests"]) for site in sites for ack in self.acks[site])
-        oracle = Oracle(2, ((customer, tick, counts) for tick, body in sent for name, counts in body.items() if customer in (None, name)))
+        sent = ((ack["answer"], self.record["body"][ack["body"]]["requests"]) for site in sites for ack in self.acks[site])
+        oracle = Oracle(2, ((customer, answer["tick"], counts, answer.get("dated_tick")) for answer, body in sent for name, counts in body.items() if customer in (None, name)))
         return {tick: oracle.sums([customer], tick, self.window_ms // TICK_MS) for tick in self.ticks}
 
     def first_tick_of(self, customer):
@@ -79,9 +79,12 @@ class Truth:
         return next((tick for tick, counts in self.requests(self.sites, customer).items() if counts[0]), self.ticks.stop)
 
     def span(self, site, tick):
-        """The range of the site's acknowledgements that is in the window at this tick."""
+        """The range of the site's acknowledgements that came within the window at this tick."""
         edges = (tick - self.window_ms // TICK_MS, tick)
         return [bisect.bisect_right(self.acks[site], edge, key=lambda ack: ack["answer"]["tick"]) for edge in edges]
+
+    def has_left(self, ack, tick):
+        return ack["answer"].get("dated_tick", ack["answer"]["tick"]) <= tick - self.window_ms // TICK_MS
 
     def sums(self, tick, sites):
         return self.oracle.sums(sites, tick, self.window_ms // TICK_MS)
