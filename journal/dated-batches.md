@@ -66,5 +66,7 @@ A shipper with no name is believed about its records' times.
 |---|---|---|
 | Its clock is 30 s slow | Its records come 30 s late | The second, so a total over a minute reads half |
 | A batch holds a minute of backlog | It holds this second's requests, and slow ones that began a minute ago | The second, so that backlog is a surge |
+| A batch holds only requests that timed out after 65 s, dated by their start | It holds requests that ended 65 s ago | The second, so it is late for a rule over a minute. That rule is UNCERTAIN if they are most of the input, and does not page |
 
-`?check_age=false` mends the first, and naming the source mends both.
+The last is new. At b222729a such a batch counted, and so did any backlog under six minutes old. `duration_field` mends it, and no longer needs `max_age`.
+`?check_age=false` mends the first and the last, and naming the source mends all three.

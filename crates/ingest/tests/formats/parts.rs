@@ -31,7 +31,7 @@ fn assert_is_read_in_parts(format: Format, file: &[u8]) {
 
 #[test]
 fn json_is_cut_between_its_records() {
-    let records = TEXTS.map(|text| format!("{{\n \"x\": \"{text}\", \"y\": [NaN]\n}}"));
+    let records = TEXTS.map(|text| format!("{{\n \"x\": \"{text}\", \"y\": [1, {{}}]\n}}"));
     assert_is_read_in_parts(Format::Json, format!("[ {} ]\n", records.join(" , ")).as_bytes());
     assert_is_read_in_parts(Format::Json, records.join("\n").as_bytes());
 }

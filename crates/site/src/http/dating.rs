@@ -78,8 +78,8 @@ impl Dating {
 
 /// With no rule there is no window to miss, and the log keeps the records for the first rule to come.
 fn is_outside_every_window(rules: &RuleSet, tick: Tick, dated: Tick) -> bool {
-    let oldest = rules.rules().iter().map(|rule| rule.span_at(tick.0).start).min();
-    tick.since(dated) >= FRESH_TICKS && oldest.is_some_and(|oldest| dated.0 < oldest)
+    let oldest = || rules.rules().iter().map(|rule| rule.span_at(tick.0).start).min();
+    tick.since(dated) >= FRESH_TICKS && oldest().is_some_and(|oldest| dated.0 < oldest)
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! One site, as its clients see it. Most of these run with no coordinator at all.
 
 mod audit;
+mod backlogs;
 mod clients;
 mod disk;
 mod groups;
