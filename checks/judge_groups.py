@@ -361,8 +361,8 @@ def read(out):
     for path in out.glob("*.jsonl"):
         for entry in map(json.loads, path.read_text().split("\n")[:-1]):
             record[entry["kind"]].append(entry)
-    # A webhook that is 50,000 pages behind loses those that are out of date, so the rest follow no change one by one.
-    record["dropped"] = [path for path in out.glob("coordinator*.log") if "a webhook is far behind" in path.read_text()]
+    # A receiver that is 50,000 incidents behind gets a summary of those that are over, so the rest follow no change one by one.
+    record["dropped"] = [path for path in out.glob("coordinator*.log") if "a receiver is far behind" in path.read_text()]
     for kind in "event", "page", "alertmanager_turn":
         record[kind] = [entry for entry in record[kind] if entry["at"] < record["step"][-1]["at"]]
     return record

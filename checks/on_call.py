@@ -34,7 +34,7 @@ def on_call(folder: Path, now: Callable[[], float]) -> Iterator[tuple[list[str],
                 if self.path == "/on-call":
                     for alert in body["alerts"]:
                         pages["Alertmanager"].hear(alert["labels"], alert["status"] == "firing", now())
-                elif self.path == "/webhook" and "rule" in body["alert"]["labels"] and body["alert"]["kind"] != "uncertain":
+                elif self.path == "/webhook" and body["alert"]["kind"] == "crossing":
                     pages["webhook"].hear(body["alert"]["labels"], body["state"] == "firing", now())
             time.sleep(pages["webhook" if self.path == "/webhook" else "Alertmanager"].answers_after_s)
             self.do_HEAD()

@@ -35,10 +35,10 @@ class Verdicts(unittest.TestCase):
         self.assertEqual(verdict(turns, [Outage(4, 131, 160)]), [])
         self.assertEqual(verdict(turns, [Outage(5, 131, 160)]), ["stuck"])
 
-    def test_a_repeat_must_be_its_alerts_last_page_and_among_the_last_thousand(self):
+    def test_a_repeat_must_be_its_alerts_last_page(self):
         first, *others = (Delivery(0, str(nth), 7, {"incident": str(nth)}) for nth in range(1001))
         self.assertEqual(complaints_of_order([first, *others[1:], *others[1:], first]), [])
-        self.assertIn("after 1000 other pages", *complaints_of_order([first, *others, first]))
+        self.assertEqual(complaints_of_order([first, *others, first]), [])
         self.assertIn("a later page of its own", *complaints_of_order([first, first._replace(id="end"), first]))
         self.assertIn("got 6 after 7", *complaints_of_order([first, others[0]._replace(epoch=6)]))
 

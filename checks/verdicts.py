@@ -12,7 +12,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 
 from record import PROMISE_MS, TICK_MS
 
-REMEMBERED_IDS, TOLERANCE = 1000, Fraction("1e-9")
+TOLERANCE = Fraction("1e-9")
 Verdicts = Iterator[tuple[float, str | None]]
 Word = TypeVar("Word")
 
@@ -128,18 +128,15 @@ def webhook_epochs_rise(deliveries: Iterable[Delivery]) -> Verdicts:
 
 
 def repeats_can_be_dropped(deliveries: Iterable[Delivery]) -> Verdicts:
-    """By a receiver that remembers each alert's last id, and by one that remembers the last ones of all."""
-    places: dict[str, int] = {}
+    """By a receiver that remembers each alert's last id."""
+    ids: set[str] = set()
     last_ids: dict[frozenset[tuple[str, str]], str] = {}
     for it in deliveries:
         alert = frozenset(it.labels.items())
-        if it.id not in places:
-            places[it.id], last_ids[alert] = len(places), it.id
-        others = len(places) - places[it.id] - 1
-        if last_ids.get(alert) != it.id:
-            yield it.at, f"repeated: {it.labels}, after a later page of its own"
-        else:
-            yield it.at, None if others < REMEMBERED_IDS else f"repeated: {it.labels}, after {others} other pages"
+        if it.id not in ids:
+            ids.add(it.id)
+            last_ids[alert] = it.id
+        yield it.at, None if last_ids.get(alert) == it.id else f"repeated: {it.labels}, after a later page of its own"
 
 
 def complaints_of_order(deliveries: list[Delivery]) -> list[str]:

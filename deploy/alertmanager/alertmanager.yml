@@ -16,8 +16,11 @@ route:
       group_by: [alertname, safezone_fleet]
       group_interval: 30s
       repeat_interval: 30s
+    # A summary stands for pages that could not be sent in time, and has their rule's labels.
+    - matchers: [alertname = SafezoneMissedIncidents, rule != ""]
+      receiver: on-call
     # In a large fleet some site is often away. That is work for the morning, with one ticket for each site.
-    - matchers: [alertname =~ "Safezone(SiteMissing|SiteFaulty|InputStopped|RecordsRejected|SourceLagging|Uncertain|CoordinatorsTooFarApart|PagesUndelivered)"]
+    - matchers: [alertname =~ "Safezone.+"]
       receiver: tickets
       group_by: [alertname, site, rule, safezone_fleet]
 

@@ -16,7 +16,7 @@ A checkpoint that is saved in a flood, between the gap and the search for such a
 
 **The test.** `an_incident_that_ended_in_a_gap_of_the_history_is_not_sent_to_alertmanager_again`, `a_checkpoint_from_the_middle_of_a_flood_does_not_hide_a_gap_from_the_next_leader` and
 `the_same_holds_at_alertmanager_and_through_takeovers_in_two_parts_and_requests_that_overlap`.
-That one drives the leader's choice of alerts and its comparison with Alertmanager's list against [a model](../../crates/notify/src/paging/tests/alertmanager.rs) which is down, loses answers, restarts, lists late and gets stale requests.
+That one drives the leader's choice of alerts and its comparison with Alertmanager's list against a model which is down, loses answers, restarts, lists late and gets stale requests.
 No alert may resolve there during its incident or fire again after its end, and at last it must hold open exactly what fires. `PAGER_SEEDS` sets how many seeds it runs, and 500 have passed.
 
 **Review.** Several thousand more seeds found [a lost resolution](dropped-resolution-passes-for-delivered.md) and [a retry with no pause](failing-page-is-tried-without-a-pause.md), neither of which came with this fix.

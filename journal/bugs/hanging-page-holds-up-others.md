@@ -8,7 +8,7 @@ Found by a reviewer who tried to break the fix for [a refused page](refused-page
 
 **The cause.** Pages come one at a time, and every request was given 5 s.
 
-**The fix.** Once a request has been unanswered for 1 s, another rule's page [leaves beside it](../../crates/notify/src/patience.rs). The first keeps its 5 s.
+**The fix.** Once a request has been unanswered for 1 s, another rule's page leaves beside it. The first keeps its 5 s.
 Requests that are open together have one `epoch`, so none goes back in whatever order the receiver takes them.
 A receiver that works on one request at a time loses nothing by the queue, since the 5 s of each start afresh whenever an earlier one is answered.
 

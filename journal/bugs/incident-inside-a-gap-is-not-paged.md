@@ -8,7 +8,7 @@ Found by a person or a test that was not recorded.
 
 **The cause.** Pages are made from the history, which had one bound for all rules and did not wait for the pager. A finished incident leaves no state.
 
-**The fix.** A change that leaves the history is [kept apart](../../crates/store/src/unpaged.rs) until a saved checkpoint of the pages takes it in, and its record is not deleted. Standbys keep such changes too, until the leader's
+**The fix.** A change that leaves the history is kept apart until a saved checkpoint of the pages takes it in, and its record is not deleted. Standbys keep such changes too, until the leader's
 note `paged` releases them, so the incident also outlasts a failover and a restart. The API's history is as long as before.
 
 **The test.** `an_incident_is_paged_although_the_history_has_forgotten_all_of_it`, which now runs on the real store, and the three beside it.

@@ -12,7 +12,7 @@ With no failover the webhook had every such page within 2.5 s. Alertmanager had 
 **The cause.** A new leader loaded the whole checkpoint, and took in all the changes since in one turn, before any page left. Both grow with the flood. Before each request to Alertmanager that had news, every alert was ranked.
 And Alertmanager's list of what fires was read and compared in one turn of the task that sends all pages.
 
-**The fix.** A takeover has [two parts](../../crates/notify/src/paging/crowded.rs). The rules with the most alerts, pages or changes are *crowded*, and a checkpoint begins with a copy of itself that leaves them out.
+**The fix.** A takeover has two parts. The rules with the most alerts, pages or changes are *crowded*, and a checkpoint begins with a copy of itself that leaves them out.
 A new leader reads only that head, and pages for the other rules. Meanwhile it takes over the crowded ones on another thread, with the same code, and then joins the two.
 While a crowded rule is ranked for Alertmanager, the other rules' alerts are sent by themselves. The list is read on another thread, and compared in slices.
 On the same four cores, the slowest page of the case above took 9.4 s before, and 1.6 s after.

@@ -8,7 +8,7 @@ Found by the outside review of `010f926`.
 
 **The cause.** No page may leave before it is saved, and the only way to save one was to save everything. For the same reason, any page waited for a flood to be encoded and written.
 
-**The fix.** With over 200 alerts and pages, the whole note is a checkpoint that is saved seldom, and the changes since go in a small note ([`log.rs`](../../crates/notify/src/paging/log.rs)). A rule with over 1,000 changes is left out of that until the next checkpoint, so no other rule waits for it. `deploy/etcd/etcd.env` also has etcd keep 10,000 writes.
+**The fix.** With over 200 alerts and pages, the whole note is a checkpoint that is saved seldom, and the changes since go in a small note (`log.rs`). A rule with over 1,000 changes is left out of that until the next checkpoint, so no other rule waits for it. `deploy/etcd/etcd.env` also has etcd keep 10,000 writes.
 
 **The test.** `what_is_saved_for_a_change_does_not_grow_with_the_storm_around_it`, `another_rules_page_does_not_wait_for_a_flood_to_be_saved`, `the_note_of_an_earlier_release_is_carried_on_from`, and the randomised test.
 

@@ -8,7 +8,7 @@ Found by the outside review of `010f926`.
 
 **The cause.** A receiver's pages were one queue, whose front was tried until it was taken, and one number recorded how far it had got.
 
-**The fix.** Each rule has a lane of its own in the outbox. A page that fails is set aside with the later pages of its alert, and is tried again while others go on ([`retry.rs`](../../crates/notify/src/paging/outbox/retry.rs)). That works whatever the failure looks like: 400, 500, 503 or a hang. The record of deliveries lists what is set aside. After 10 s the ticket `SafezonePagesUndelivered` opens, and `safezone_notify_failed_pages` counts such pages. Alertmanager had the same fault with a whole request, which is now sent again in parts.
+**The fix.** Each rule has a lane of its own in the outbox. A page that fails is set aside with the later pages of its alert, and is tried again while others go on (`retry.rs`). That works whatever the failure looks like: 400, 500, 503 or a hang. The record of deliveries lists what is set aside. After 10 s the ticket `SafezonePagesUndelivered` opens, and `safezone_notify_failed_pages` counts such pages. Alertmanager had the same fault with a whole request, which is now sent again in parts.
 
 **The test.** `a_page_that_is_refused_holds_up_only_its_own_alert_and_arrives_once_it_is_taken`, `a_receiver_that_was_down_gets_a_rules_pages_in_order`, `an_alert_that_alertmanager_refuses_holds_up_no_other`, and the randomised test in [`random.rs`](../../crates/notify/src/paging/tests/random.rs).
 

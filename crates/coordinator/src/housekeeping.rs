@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use safezone_notify::Source;
-use safezone_protocol::Epoch;
 use safezone_protocol::store::Stored;
 use safezone_store::render;
 
@@ -12,8 +10,6 @@ use crate::replica::Replica;
 /// How often the leader deletes the records that are past their retention.
 pub const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
-const SHARE_PAGED_EVERY: Duration = Duration::from_secs(2);
-
 /// How often the leader reads the store's head.
 pub const CHECK_STORE_EVERY: Duration = Duration::from_secs(1);
 
@@ -21,7 +17,7 @@ pub const CHECK_STORE_EVERY: Duration = Duration::from_secs(1);
 const LOGGED_CHANGES_MAX: usize = 100;
 
 /// Runs for ever, once the store has been read. `seed` is what the flags would put in an empty one.
-pub async fn run(replica: Replica, seed: Stored, is_paging: bool) {
+pub async fn run(replica: Replica, seed: Stored) {
     let coordinators = replica.peers.len();
     if coordinators > 0 && coordinators.is_multiple_of(2) {
         tracing::warn!(
@@ -37,13 +33,7 @@ pub async fn run(replica: Replica, seed: Stored, is_paging: bool) {
     if fleet != seed.fleet {
         tracing::info!("the flags differ from the stored fleet, which counts; see `safezone sites`");
     }
-    tokio::join!(
-        narrate(&replica),
-        sweep(&replica),
-        replica.store.sweep_when_full(),
-        check_store(&replica),
-        share_paged(&replica, is_paging)
-    );
+    tokio::join!(narrate(&replica), sweep(&replica), replica.store.sweep_when_full(), check_store(&replica));
 }
 
 /// While this coordinator leads, looks whether the store has gone backward. A calm leader seldom writes, and would not notice.
@@ -53,18 +43,6 @@ async fn check_store(replica: &Replica) {
         if replica.leader() == Some(replica.id) && replica.store.has_gone_backward().await {
             replica.driver.call(|machine, _| machine.handle_store_behind()).await;
         }
-    }
-}
-
-/// Lets the standbys forget the changes that the leader has paged.
-async fn share_paged(replica: &Replica, is_paging: bool) {
-    let mut shared = Epoch(0);
-    if !is_paging {
-        return;
-    }
-    loop {
-        tokio::time::sleep(SHARE_PAGED_EVERY).await;
-        shared = replica.store.share_paged(replica.leading(), shared).await;
     }
 }
 

@@ -13,7 +13,7 @@ use safezone_protocol::CoordinatorId;
 use safezone_protocol::store::{Fleet, Rules, Stored};
 use safezone_protocol::timing::{MAX_ELECTION_TIMEOUT_MS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
 use safezone_rules::RuleSet;
-use safezone_store::{Retention, UNPAGED_MAX};
+use safezone_store::Retention;
 
 use crate::json::FleetChange;
 use crate::links::Peer;
@@ -169,7 +169,10 @@ impl Options {
     }
 
     pub(crate) fn retention(&self) -> Retention {
-        let unpaged = self.pages.has_receivers().then_some(UNPAGED_MAX);
-        Retention { changes: self.retain_changes, bytes: self.retain_mib.saturating_mul(1 << 20), unpaged }
+        Retention {
+            changes: self.retain_changes,
+            bytes: self.retain_mib.saturating_mul(1 << 20),
+            is_paged: true,
+        }
     }
 }

@@ -18,8 +18,9 @@ use axum::http::{HeaderMap, Method, Uri};
 use reqwest::Url;
 use safezone_notify::{Health, News, Notifier, NotifyArgs, Source};
 use safezone_protocol::store::{Rules, Stored};
-use safezone_protocol::{Change, Decision, Epoch, Group, Incident, Reason, SiteId, Status, Term, Tick};
+use safezone_protocol::{Change, Decision, Epoch, Group, Incident, Status, Term, Tick};
 use safezone_rules::RuleSet;
+use safezone_store::Published;
 
 const CONFIG: &str = "fields = { status.type = 'number', key.type = 'string' }
 rule = [{ name = 'errors', value = 'mean(status >= 500)', above = 0.05, by = ['key'] }]";
@@ -30,7 +31,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 
 struct Leader {
     stored: Stored,
-    changes: Mutex<Vec<Arc<Change>>>,
+    changes: Mutex<Vec<Published>>,
     saved_bytes: AtomicUsize,
 }
 
@@ -40,7 +41,7 @@ impl Leader {
         let found = Decision { value: Some(0.5), across: true, sums: vec![100, 50], ..Decision::default() };
         for key in keys {
             let epoch = Epoch(Epoch::start_of(Term(1)).0 + changes.len() as u64 + 1);
-            changes.push(Arc::new(Change {
+            changes.push(Published::from(Change {
                 epoch,
                 rule: "errors".into(),
                 group: Group([("key".into(), key.to_string())].into()),
@@ -64,10 +65,6 @@ impl Source for Leader {
         None
     }
 
-    fn mended_in(&self) -> Term {
-        Term(0)
-    }
-
     async fn give_way(&self) {}
 
     fn fleet(&self) -> String {
@@ -82,7 +79,7 @@ impl Source for Leader {
 
     fn news(&self, after: Epoch) -> News {
         let all = self.changes.lock().unwrap();
-        let changes = all[all.partition_point(|change| change.epoch <= after)..].to_vec();
+        let changes = all[all.partition_point(|change| change.epoch() <= after)..].to_vec();
         News { stored: self.stored.clone(), changes, has_gap: false }
     }
 
@@ -92,10 +89,6 @@ impl Source for Leader {
 
     fn urls(&self) -> Vec<String> {
         Vec::from_iter((0..3).map(|nth| format!("http://coordinator-{nth}")))
-    }
-
-    fn explain(&self, _: &Reason, _: &[SiteId]) -> String {
-        String::new()
     }
 
     async fn load(&self, _: &str) -> Option<Vec<u8>> {

@@ -1,8 +1,6 @@
 //! What on-call is told.
 
-use std::sync::Arc;
-
-use safezone_protocol::{Epoch, Group, Incident, Phase};
+use safezone_protocol::{Epoch, Incident, Phase};
 use safezone_rules::Rule;
 use safezone_rules::table::Tables;
 use serde::{Deserialize, Serialize};
@@ -13,14 +11,17 @@ use crate::text::{ANNOTATION_BYTES, clipped};
 use crate::{Counts, Evidence, Labels};
 
 /// What an alert is about. Alerts of different kinds fire and resolve apart from each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     /// A rule or a group has an incident. Older checkpoints have another name for one that began while sites were missing.
+    #[default]
     #[serde(alias = "partial_finding")]
     Crossing,
     /// A rule is UNCERTAIN for a reason of its own, such as too few records.
     Uncertain,
+    /// A rule is across over the sites at hand, and has not paged since sites that cannot be seen may explain that.
+    Unconfirmed,
     /// A site is away without maintenance.
     SiteMissing,
     /// A site answers, but its sums cannot be relied on.
@@ -35,17 +36,32 @@ pub enum Kind {
     TooFarApart,
     /// A receiver has failed to take some pages.
     PagesUndelivered,
+    /// More of a rule's groups fire than a webhook can take in time.
+    Storm,
+    /// Incidents were over before a receiver that is far behind could be told of them.
+    Missed,
+    /// The store was restored.
+    Generation,
+}
+
+/// The incidents that a summary stands for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Covered {
+    /// How many they are.
+    pub count: u64,
+    /// The lowest of their ids. It is null if the summary is of tickets alone.
+    pub first_incident: Option<Epoch>,
+    /// The highest.
+    pub last_incident: Option<Epoch>,
 }
 
 impl Kind {
-    pub(crate) const OF_SITES: [Self; 4] =
-        [Self::SiteMissing, Self::SiteFaulty, Self::InputStopped, Self::RecordsRejected];
-
     /// Its `alertname`. A crossing has none of its own, and takes its rule's name.
     pub(crate) fn alertname(self) -> Option<&'static str> {
         match self {
             Self::Crossing => None,
             Self::Uncertain => Some("SafezoneUncertain"),
+            Self::Unconfirmed => Some("SafezoneUnconfirmed"),
             Self::SiteMissing => Some("SafezoneSiteMissing"),
             Self::SiteFaulty => Some("SafezoneSiteFaulty"),
             Self::InputStopped => Some("SafezoneInputStopped"),
@@ -53,12 +69,20 @@ impl Kind {
             Self::SourceLagging => Some("SafezoneSourceLagging"),
             Self::TooFarApart => Some("SafezoneCoordinatorsTooFarApart"),
             Self::PagesUndelivered => Some("SafezonePagesUndelivered"),
+            Self::Storm => Some("SafezoneStorm"),
+            Self::Missed => Some("SafezoneMissedIncidents"),
+            Self::Generation => Some("SafezoneGeneration"),
         }
+    }
+
+    /// Whether it follows a trouble, and goes to every receiver.
+    pub(crate) fn is_ticket(self) -> bool {
+        !matches!(self, Self::Crossing | Self::Storm | Self::Missed | Self::Generation)
     }
 }
 
 /// One alert, firing or resolved.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Alert {
     /// What it is about.
     pub kind: Kind,
@@ -81,50 +105,30 @@ pub struct Alert {
     /// The incident that it is the page of. A page from before incidents were stored gets one at its next change.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub incident: Option<Incident>,
-    /// The id that its incident had before the store was lost or restored, and still has in Alertmanager.
+    /// The id that Alertmanager knows its incident by, if an earlier release let it keep that through a restore of the store.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former_incident: Option<Epoch>,
-    /// The change at which its incident was last found to go on after being unknown. A receiver may have had its resolution by then.
+    /// The fleet's id, which outlasts a change of its name and a restore of its store.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub paged_anew_at: Option<Epoch>,
+    pub fleet_id: Option<String>,
+    /// A page's rule and group, in a form that no edit of labels changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// The store's generation when it began. That rises with each restore.
+    #[serde(default)]
+    pub generation: Epoch,
+    /// The incidents that it stands for, if it is a summary of missed ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub covers: Option<Covered>,
     /// The rows that do most to take the value across, by the rule's `explain_by`, once they are known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub explanation: Option<String>,
 }
 
 impl Alert {
-    /// The page of an incident of a rule, or of one of its groups.
-    pub(crate) fn of_incident(
-        rule: &Rule,
-        tables: &Tables,
-        group: &Group,
-        incident: Incident,
-        evidence: Evidence,
-    ) -> Self {
-        let row = labels::row_of(tables, rule, group);
-        let labels = labels::of_rule(Kind::Crossing, rule, group, &row, evidence.value);
-        let labels = labels.with(labels::INCIDENT, Some(&incident.id.to_string()));
-        let alert = Self::new(Kind::Crossing, labels, incident.started_at_unix_ms, evidence);
-        Self { group: labels::values_of(group), incident: Some(incident), ..alert }.worded_by(rule, tables)
-    }
-
     /// A firing alert with no group and no annotations.
     pub(crate) fn new(kind: Kind, labels: Labels, since_ms: u64, evidence: Evidence) -> Self {
-        let (group, annotations, ends_at_unix_ms, fleet, incident, former_incident) = Default::default();
-        Self {
-            kind,
-            labels,
-            group,
-            annotations,
-            starts_at_unix_ms: since_ms,
-            ends_at_unix_ms,
-            evidence,
-            fleet,
-            incident,
-            former_incident,
-            paged_anew_at: None,
-            explanation: None,
-        }
+        Self { kind, labels, starts_at_unix_ms: since_ms, evidence, ..Self::default() }
     }
 
     /// The same alert with this rule's annotations.
@@ -149,28 +153,18 @@ impl Alert {
         self.incident.map(|incident| incident.id)
     }
 
-    /// The `id` of its page at a webhook. An incident has one as it fires and one as it resolves, whatever its evidence is by then.
+    /// The `id` of its page at a webhook. It has one as it fires and one as it resolves, whatever its evidence is by then.
     pub(crate) fn page_id(&self) -> String {
-        let name = match self.incident {
-            Some(_) => serde_json::to_string(&(
-                &self.fleet,
-                &self.labels,
-                self.starts_at_unix_ms,
-                self.is_firing(),
-                self.paged_anew_at,
-            )),
-            None => serde_json::to_string(self),
-        };
-        fingerprint(&name.expect("an alert is plain data"))
+        // A ticket that is open through a restore is news again, while an incident never outlasts its generation.
+        let generation = self.incident.is_none().then_some(self.generation);
+        let name = (&self.fleet, &self.labels, self.starts_at_unix_ms, self.is_firing(), generation);
+        fingerprint(&serde_json::to_string(&name).expect("an alert is plain data"))
     }
 
-    pub(crate) fn id_in_alertmanager(&self) -> Option<Epoch> {
-        self.former_incident.or(self.incident_id())
-    }
-
-    /// Whether its incident may have ended long ago, so that a receiver which does not hold it open must not be sent it.
-    pub(crate) fn may_have_ended(&self) -> bool {
-        self.incident.is_some_and(|incident| incident.phase == Phase::Unknown)
+    pub(crate) fn labels_in_alertmanager(&self) -> Labels {
+        let former = self.former_incident.map(|id| id.to_string());
+        let own = [(labels::FLEET, self.fleet.as_deref()), (labels::INCIDENT, former.as_deref())];
+        self.labels.iter().chain(own.into_iter().filter_map(|(name, text)| Some((name, text?)))).collect()
     }
 
     pub(crate) fn is_firing(&self) -> bool {
@@ -180,29 +174,6 @@ impl Alert {
     /// The name of its rule, which is empty if it is about a site or the coordinators.
     pub(crate) fn rule(&self) -> &str {
         self.labels.get("rule").unwrap_or_default()
-    }
-
-    /// What it is about, within its rule: a page's group, or a ticket's labels. The incidents of one group share this.
-    pub(crate) fn subject(&self) -> &Labels {
-        if self.kind == Kind::Crossing { &self.group } else { &self.labels }
-    }
-
-    /// Older checkpoints give a ticket about undelivered pages the kind of another, and only its name says what it is.
-    pub(crate) fn migrate(self: &mut Arc<Self>) {
-        let name = self.labels.get("alertname");
-        if self.kind == Kind::TooFarApart && name == Kind::PagesUndelivered.alertname() {
-            Arc::make_mut(self).kind = Kind::PagesUndelivered;
-        }
-    }
-
-    /// About how much it takes in the store.
-    pub(crate) fn bytes(&self) -> usize {
-        const OTHER_FIELDS: usize = 600;
-        let texts = [&self.labels, &self.group, &self.annotations].into_iter().flat_map(Labels::iter);
-        OTHER_FIELDS
-            + self.evidence.summary.len()
-            + self.explanation.as_ref().map_or(0, String::len)
-            + texts.map(|(name, text)| name.len() + text.len()).sum::<usize>()
     }
 
     /// What a storm's groups are ranked by.

@@ -58,7 +58,7 @@ impl Metrics {
 struct Share(Gauge, Arc<AtomicI64>);
 
 impl Share {
-    fn set(&self, count: usize) {
+    fn set(&self, count: u64) {
         let count = i64::try_from(count).unwrap_or(i64::MAX);
         self.0.inc_by(count - self.1.swap(count, Relaxed));
     }
@@ -107,7 +107,7 @@ impl Destination {
     }
 
     /// Says how many pages wait for it, and how many it has failed to take.
-    pub fn set_backlog(&self, (undelivered, failed): (usize, usize)) {
+    pub fn set_backlog(&self, (undelivered, failed): (u64, u64)) {
         self.undelivered.set(undelivered);
         self.failed.set(failed);
     }

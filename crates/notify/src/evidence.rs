@@ -237,7 +237,7 @@ fn name(fleet: &Fleet, site: SiteId) -> Option<String> {
     fleet.sites.get(site.index()).map(|member| member.name.clone())
 }
 
-fn names(fleet: &Fleet, sites: &[SiteId]) -> Vec<String> {
+pub(crate) fn names(fleet: &Fleet, sites: &[SiteId]) -> Vec<String> {
     sites.iter().filter_map(|&site| name(fleet, site)).take(NAMED_SITES_MAX).collect()
 }
 

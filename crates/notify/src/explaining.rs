@@ -2,15 +2,17 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use safezone_protocol::Epoch;
+use itertools::Itertools;
+use safezone_protocol::Group;
+use safezone_rules::Rule;
 use tokio::time::{Instant, sleep};
 
+use crate::paging::Id;
 use crate::session::Session;
 use crate::text::{ANNOTATION_BYTES, clipped};
-use crate::{Alert, PagingState, Source, labels};
+use crate::{PagingState, Source};
 
 /// Only this many of a rule's pages are explained, its worst. That is also how many it may have explained at once…
 const WORST: usize = 10;
@@ -27,54 +29,73 @@ const RETRY: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOK_EACH: Duration = Duration::from_micros(20);
 
+/// One of a rule's worst pages.
+struct Page {
+    rule: String,
+    group: Group,
+    id: Id,
+    weight: u64,
+    is_explained: bool,
+}
+
 /// Decides which page is explained when.
 #[derive(Default)]
 struct Schedule {
     /// For the incident of each of the worst pages, when it came among them and when it is due.
-    pages: HashMap<Option<Epoch>, (Instant, Instant)>,
+    pages: HashMap<Id, (Instant, Instant)>,
     /// Each rule's token bucket, kept as the instant at which it is full again.
     rules: HashMap<String, Instant>,
 }
 
 impl Schedule {
     /// Takes the page that is most overdue. A page with no explanation goes first, and a worse one before a better.
-    fn take<'a>(&mut self, worst: &'a [Arc<Alert>], now: Instant) -> Option<&'a Arc<Alert>> {
+    fn take<'a>(&mut self, worst: &'a [Page], now: Instant) -> Option<&'a Page> {
         let known = std::mem::take(&mut self.pages);
         for page in worst {
-            let first = (now, if page.explanation.is_some() { now + REFRESH[0] } else { now });
-            self.pages.insert(page.incident_id(), known.get(&page.incident_id()).copied().unwrap_or(first));
+            let first = (now, if page.is_explained { now + REFRESH[0] } else { now });
+            self.pages.insert(page.id, known.get(&page.id).copied().unwrap_or(first));
         }
         self.rules.retain(|_, full_at| *full_at > now);
         let burst = RULE_EVERY * u32::try_from(WORST - 1).unwrap_or(0);
-        let is_due = |page: &&Arc<Alert>| {
-            self.pages[&page.incident_id()].1 <= now
-                && self.rules.get(page.rule()).is_none_or(|at| *at <= now + burst)
+        let is_due = |page: &&Page| {
+            self.pages[&page.id].1 <= now && self.rules.get(&page.rule).is_none_or(|at| *at <= now + burst)
         };
-        let page = worst
-            .iter()
-            .filter(is_due)
-            .min_by_key(|page| (page.explanation.is_some(), Reverse(page.damage())))?;
-        *self.rules.entry(page.rule().to_owned()).or_insert(now) += RULE_EVERY;
+        let page =
+            worst.iter().filter(is_due).min_by_key(|page| (page.is_explained, Reverse(page.weight)))?;
+        *self.rules.entry(page.rule.clone()).or_insert(now) += RULE_EVERY;
         Some(page)
     }
 
-    fn settle(&mut self, page: &Alert, is_explained: bool, now: Instant) {
-        if let Some((since, due)) = self.pages.get_mut(&page.incident_id()) {
+    fn settle(&mut self, page: &Page, is_explained: bool, now: Instant) {
+        if let Some((since, due)) = self.pages.get_mut(&page.id) {
             *due = now + if is_explained { (now - *since).clamp(REFRESH[0], REFRESH[1]) } else { RETRY };
         }
     }
 }
 
 /// The worst open pages of each rule that has an `explain_by`, and how many pages those rules have.
-fn worst_pages(paging: &PagingState) -> (Vec<Arc<Alert>>, usize) {
+fn worst_pages(paging: &PagingState) -> (Vec<Page>, u64) {
     let (mut worst, mut count) = (Vec::new(), 0);
-    for rule in paging.rules().iter().filter(|rule| !rule.explain_by.is_empty() && !rule.is_incoming) {
-        let mut pages = Vec::from_iter(paging.open_pages(&rule.name).filter(|page| !page.may_have_ended()));
-        count += pages.len();
-        if pages.len() > WORST {
-            pages.select_nth_unstable_by_key(WORST, |page| (Reverse(page.damage()), page.incident_id()));
+    for Rule { name, .. } in paging
+        .stored()
+        .rules
+        .set
+        .rules()
+        .iter()
+        .filter(|rule| !rule.explain_by.is_empty() && !rule.is_incoming)
+    {
+        count += paging.open_ids(name).len();
+        for (id, page) in
+            paging.open_pages(name).k_smallest_by_key(WORST, |(id, page)| (Reverse(page.weight()), *id))
+        {
+            worst.push(Page {
+                rule: name.clone(),
+                group: page.group(),
+                id,
+                weight: page.weight(),
+                is_explained: paging.is_explained(name, id),
+            });
         }
-        worst.extend(pages.into_iter().take(WORST).cloned());
     }
     (worst, count)
 }
@@ -85,18 +106,12 @@ impl<S: Source> Session<'_, S> {
         loop {
             let (worst, count) = worst_pages(&self.paging.borrow());
             while let Some(page) = schedule.take(&worst, Instant::now()) {
-                let group = self
-                    .paging
-                    .borrow()
-                    .rule(page.rule())
-                    .and_then(|rule| labels::group_of(rule, &page.group));
-                let words = match group {
-                    Some(group) => self.source.explain_window(page.rule(), &group).await,
-                    None => None,
-                };
+                let words = self.source.explain_window(&page.rule, &page.group).await;
                 schedule.settle(page, words.is_some(), Instant::now());
                 let Some(words) = words else { break };
-                self.paging.send_if_modified(|paging| paging.explain(page, clipped(words, ANNOTATION_BYTES)));
+                self.paging.send_modify(|paging| {
+                    paging.explain(&page.rule, page.id, clipped(words, ANNOTATION_BYTES))
+                });
             }
             sleep(LOOK_EVERY + LOOK_EACH * u32::try_from(count).unwrap_or(u32::MAX)).await;
         }
@@ -105,20 +120,14 @@ impl<S: Source> Session<'_, S> {
 
 #[cfg(test)]
 mod tests {
-    use safezone_protocol::Incident;
-
     use super::*;
-    use crate::{Evidence, Kind};
 
-    fn page(id: u64) -> Arc<Alert> {
-        let incident = serde_json::json!({"id": id, "started_at_unix_ms": 0, "phase": "open"});
-        let incident: Incident = serde_json::from_value(incident).unwrap();
-        let alert = Alert::new(Kind::Crossing, [("rule".into(), "r".into())].into(), 0, Evidence::default());
-        Arc::new(Alert { incident: Some(incident), ..alert })
+    fn page(id: u64) -> Page {
+        Page { rule: "r".into(), group: Group::default(), id, weight: 0, is_explained: false }
     }
 
     /// The seconds of an hour at which the sites are asked.
-    fn asked_at(worst_at: impl Fn(u64) -> Vec<Arc<Alert>>) -> Vec<u64> {
+    fn asked_at(worst_at: impl Fn(u64) -> Vec<Page>) -> Vec<u64> {
         let (mut schedule, start, mut asked) = (Schedule::default(), Instant::now(), Vec::new());
         for second in 0..3600 {
             let (worst, now) = (worst_at(second), start + Duration::from_secs(second));

@@ -1,61 +1,97 @@
-//! The notes that keep the paging state in the store: their names, and how they are read.
+//! The notes that keep the cells in the store: how the leader saves them, and how the others read them.
 
-use futures::future::join_all;
-use reqwest::Url;
+use std::sync::Arc;
+use std::time::Duration;
+
+use safezone_protocol::Term;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::Source;
-use crate::addresses::Address;
-use crate::paging::{Notes, Saved};
+use crate::paging::{CHECKPOINT, Cells, Notes, UNPAGED_TERM, Writing};
+use crate::session::Session;
+use crate::{PagingState, STEP, Source};
 
-pub(crate) const CHECKPOINT: &str = "pages";
-pub(crate) const RECENT: &str = "pages/recent";
-pub(crate) const HEARD: &str = "heard/alertmanager";
-pub(crate) const UNPAGED_TERM: &str = "unpaged-term";
+const CELLS: &str = "cells";
+const WRITING: &str = "cells/writing";
 
-pub(crate) fn progress_of(receiver: &str) -> String {
-    format!("delivered/{receiver}/rules")
+const STORE_RETRY: Duration = Duration::from_millis(50);
+
+/// After a note the next waits so long for each byte, within these bounds, so that a storm does not fill the store.
+/// A page that waits for it makes that a tenth as long.
+const REST_EACH_BYTE: Duration = Duration::from_micros(10);
+const REST: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
+
+/// Reads the store's cells, and their writing unless that is at hand.
+pub(crate) async fn follow(source: &impl Source, paging: &watch::Sender<PagingState>) {
+    let Some(cells) = read::<Option<Cells>>(source, CELLS).await else { return };
+    let known = paging.borrow().notes().cloned().unwrap_or_default();
+    if cells.version <= known.cells.version {
+        return;
+    }
+    let writing = match known.writing {
+        writing if writing.version == cells.writing => writing,
+        _ => Arc::new(read::<Writing>(source, WRITING).await),
+    };
+    paging.send_modify(|paging| paging.follow(Notes { cells: cells.into(), writing }));
 }
 
-/// Reads all that the last leader left, but only the head of the checkpoint if that `may_do`.
-pub(crate) async fn load(source: &impl Source, webhooks: &[Url], may_do: bool) -> Notes {
-    let checkpoint = async {
-        if may_do {
-            let Some(start) = source.load_start(CHECKPOINT).await else { return Saved::default() };
-            if let Some(saved) = off_the_runtime(move || Saved::from_start(&start)).await {
-                return saved;
+impl<S: Source> Session<'_, S> {
+    /// Saves the notes whenever they have changed. Once it has, those of an earlier release are emptied, if it `has_earlier` ones.
+    pub async fn keep_saving(&self, mut has_earlier: bool) {
+        let (mut paging, mut last, mut rest) = (self.paging.subscribe(), Instant::now(), Duration::ZERO);
+        loop {
+            let need = paging.borrow_and_update().needs_notes();
+            let is_due =
+                need.is_some_and(|is_urgent| last.elapsed() >= if is_urgent { rest / 10 } else { rest });
+            let Some((Notes { cells, writing }, has_writing)) =
+                self.quietly(|it| is_due.then(|| it.next_notes())?)
+            else {
+                let _ = timeout(STEP, paging.changed()).await;
+                continue;
+            };
+            if has_writing {
+                self.save(WRITING, writing).await;
+            }
+            let bytes = self.save(CELLS, cells).await;
+            self.paging.send_modify(PagingState::note_saved);
+            (last, rest) = (Instant::now(), REST_EACH_BYTE.saturating_mul(bytes).clamp(REST[0], REST[1]));
+            if std::mem::take(&mut has_earlier) {
+                // Should that release lead again during the upgrade, it then starts from what fires, and replays nothing.
+                self.save(UNPAGED_TERM, self.term).await;
+                self.save(CHECKPOINT, serde_json::Map::new()).await;
             }
         }
-        load_checkpoint(source).await
-    };
-    let of_receiver = |receiver: String| async move {
-        let progress = read(source, &progress_of(&receiver)).await;
-        (receiver, progress)
-    };
-    let progress = |addresses: &[Address]| {
-        join_all(Vec::from_iter(addresses.iter().map(|it| of_receiver(it.receiver.clone()))))
-    };
-    // Nearly always an outbox is named for its webhook's URL, and all the notes can be read at once.
-    let expected = Address::all(webhooks, &[]);
-    let (mut checkpoint, recent, heard, unpaged_term, receivers) = tokio::join!(
-        checkpoint,
-        read(source, RECENT),
-        read(source, HEARD),
-        read(source, UNPAGED_TERM),
-        progress(&expected)
-    );
-    let addresses = Address::all(webhooks, checkpoint.addresses());
-    let receivers = if addresses == expected { receivers } else { progress(&addresses).await };
-    if checkpoint.has_no_lineage() {
-        for Address { receiver, .. } in &addresses {
-            checkpoint.drop_delivered(receiver, read(source, &format!("delivered/{receiver}")).await);
+    }
+
+    /// Tries until the value is saved, and gives its size. If the term is over, the session is about to be dropped.
+    pub async fn save(&self, name: &str, value: impl Serialize + Send + 'static) -> u32 {
+        // A large note takes many requests. On this task, each would wait for a slice of a flood to be taken in.
+        // The set ends its task when the session is dropped.
+        let mut saving = JoinSet::new();
+        saving.spawn(save(self.source.clone(), self.term, name.to_owned(), value));
+        match saving.join_next().await {
+            Some(Ok(bytes)) => bytes,
+            // The runtime is stopping, and nothing may pass for saved.
+            _ => std::future::pending().await,
         }
     }
-    Notes { checkpoint, recent, heard, receivers: receivers.into_iter().collect(), addresses, unpaged_term }
 }
 
-pub(crate) async fn load_checkpoint(source: &impl Source) -> Saved {
-    read(source, CHECKPOINT).await
+async fn save(
+    source: Arc<impl Source>,
+    term: Term,
+    name: String,
+    value: impl Serialize + Send + 'static,
+) -> u32 {
+    let bytes = off_the_runtime(move || serde_json::to_vec(&value).expect("a note is plain data")).await;
+    while !source.save(term, &name, bytes.clone()).await {
+        tracing::debug!(name, "cannot save the state of the pages yet");
+        sleep(STORE_RETRY).await;
+    }
+    u32::try_from(bytes.len()).unwrap_or(u32::MAX)
 }
 
 /// A note, which is empty if it is absent or damaged.
@@ -63,9 +99,16 @@ pub(crate) async fn read<T: DeserializeOwned + Default + Send + 'static>(
     source: &impl Source,
     name: &str,
 ) -> T {
-    let Some(bytes) = source.load(name).await else { return T::default() };
+    parse(name, source.load(name).await).await
+}
+
+pub(crate) async fn parse<T: DeserializeOwned + Default + Send + 'static>(
+    name: &str,
+    bytes: Option<Vec<u8>>,
+) -> T {
+    let Some(bytes) = bytes else { return T::default() };
     off_the_runtime(move || serde_json::from_slice(&bytes)).await.unwrap_or_else(|error| {
-        tracing::error!(name, %error, "cannot read a note about pages; carrying on from the history");
+        tracing::error!(name, %error, "cannot read a note about pages; carrying on from what fires");
         T::default()
     })
 }

@@ -9,7 +9,11 @@ use safezone_net::trusting_also;
 
 use crate::fingerprint::fingerprint;
 use crate::links::Links;
+use crate::paging::Capacity;
 use crate::webhook::Secret;
+
+/// The most pages in a request, for a receiver that takes batches.
+const BATCH_MAX: usize = 500;
 
 /// Where pages go. Every coordinator must be given the same.
 #[derive(Clone, Debug, clap::Args)]
@@ -29,6 +33,11 @@ pub struct NotifyArgs {
     /// The same, for a receiver that takes up to 500 pages in a request, as {"pages": [...]}
     #[arg(long, value_name = "URL")]
     pub batch_webhook: Vec<Url>,
+    // It is 1 by default, since only its operator knows whether a receiver works on several requests at once. One that takes
+    // 0.2 s over a page gets 5 a second for each. Raise it to the receiver's number of workers. See journal/pager-cells.md.
+    /// How many requests each webhook can work on at once
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub webhook_concurrency: u16,
     // Signing is off by default. It lets a receiver tell our pages from forged ones, which is a gain that was not
     // measured. It is off because the receiver must be given the secret too. A webhook beyond loopback is refused
     // without it; turn it on for one on loopback if the machine has other users. No journal entry covers it.
@@ -62,6 +71,7 @@ impl Default for NotifyArgs {
             alertmanager: Vec::new(),
             webhook: Vec::new(),
             batch_webhook: Vec::new(),
+            webhook_concurrency: 1,
             webhook_secret_file: None,
             pages_ca: None,
             external_url: None,
@@ -80,7 +90,16 @@ impl NotifyArgs {
     }
 
     pub(crate) fn webhooks(&self) -> impl Iterator<Item = &Url> {
-        self.webhook.iter().chain(&self.batch_webhook)
+        let all = || self.webhook.iter().chain(&self.batch_webhook);
+        // One that is given twice is still one receiver.
+        all().enumerate().filter(move |(nth, url)| !all().take(*nth).any(|it| it == *url)).map(|it| it.1)
+    }
+
+    pub(crate) fn capacity_of(&self, webhook: &Url) -> Capacity {
+        Capacity {
+            batch: if self.batch_webhook.contains(webhook) { BATCH_MAX } else { 1 },
+            concurrency: self.webhook_concurrency.into(),
+        }
     }
 
     /// The value of the label `safezone_fleet`. `fleet` is what [`crate::Source::fleet`] gives.

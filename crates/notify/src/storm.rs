@@ -5,13 +5,16 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
+use safezone_protocol::store::Stored;
 use safezone_protocol::{Group, Tick};
 use safezone_rules::Rule;
 
-use crate::{Alert, Counts, OwnValue, PagingState, labels};
+use crate::paging::{HeldPage, Id, Ids};
+use crate::{Alert, Counts, Evidence, Kind, OwnValue, PagingState};
 
 /// Fewer groups than this are read one by one.
-const GROUPS_MIN: usize = 5;
+pub(crate) const GROUPS_MIN: usize = 5;
 
 const NAMED_GROUPS_MAX: usize = 5;
 
@@ -27,14 +30,20 @@ pub(crate) type Storms = BTreeMap<String, Storm>;
 
 pub(crate) struct Storm {
     /// How many groups fire in it.
-    pub size: usize,
+    pub size: u64,
+    /// The pages that a notification of it begins with. Alertmanager lists them by their groups.
+    pub firsts: Ids,
     /// `In region eu: 600 groups fire. The worst are acme (1204 of 15000), …`
     pub words: String,
 }
 
+pub(crate) fn is_in_one(alert: &Alert) -> bool {
+    !alert.group.is_empty() || alert.kind == Kind::Storm
+}
+
 /// The words of the storm that an alert is, or was, part of.
 pub(crate) fn words_for<'a>(alert: &Alert, storms: &'a Storms) -> Option<&'a String> {
-    storms.get(alert.rule()).filter(|_| !alert.group.is_empty()).map(|storm| &storm.words)
+    storms.get(alert.rule()).filter(|_| is_in_one(alert)).map(|storm| &storm.words)
 }
 
 /// The last ranking of each rule's storm, which all receivers share.
@@ -43,6 +52,7 @@ pub(crate) struct StormCache(Mutex<HashMap<String, Ranking>>);
 
 struct Ranking {
     size: usize,
+    firsts: Ids,
     shared: String,
     worst: String,
     /// None while the next is being made on another thread.
@@ -58,33 +68,40 @@ impl StormCache {
         name: &str,
         latest: impl Fn(&Rule, &Group) -> Option<(Tick, Counts)> + Send + 'static,
     ) -> Option<Storm> {
-        let (size, mut rankings) = (paging.open_count(name), self.lock());
-        let Some(rule) = paging.rule(name).filter(|_| size >= GROUPS_MIN && !paging.is_loading(name)) else {
+        let (size, mut rankings) =
+            (usize::try_from(paging.open_ids(name).len()).unwrap_or(usize::MAX), self.lock());
+        let Some(rule) = paging.rule(name).filter(|_| size >= GROUPS_MIN) else {
             rankings.remove(name);
             return None;
         };
-        let alerts = || Vec::from_iter(paging.open_pages(name).cloned());
+        let pages =
+            |most| Vec::from_iter(paging.open_pages(name).take(most).map(|(id, page)| (id, page.clone())));
         let is_old = |ranking: &Ranking| ranking.lasts_until.is_some_and(|until| Instant::now() >= until);
         match rankings.get_mut(name) {
             Some(known) if !is_old(known) && (known.size == size || size > RANKED_AT_ONCE_MAX) => {}
             Some(known) if size > RANKED_AT_ONCE_MAX => {
                 known.lasts_until = None;
-                let (cache, rule, alerts) = (self.clone(), rule.clone(), alerts());
+                let (cache, rule, stored, pages) =
+                    (self.clone(), rule.clone(), paging.stored().clone(), pages(size));
                 tokio::task::spawn_blocking(move || {
-                    let ranking = rank(&rule, &alerts, latest);
+                    let ranking = rank(&rule, &stored, &pages, latest);
                     cache.lock().insert(rule.name, ranking);
                 });
             }
-            // Its first pages do not wait for the latest counts.
+            // Its first pages do not wait for the whole of it to be ranked.
             None if size > RANKED_AT_ONCE_MAX => {
-                let first = describe(&alerts(), |alert| alert.evidence.counts.clone());
+                let first = rank(rule, paging.stored(), &pages(RANKED_AT_ONCE_MAX), |_, _| None);
                 rankings.insert(name.to_owned(), Ranking { lasts_until: Some(Instant::now()), ..first });
             }
-            _ => _ = rankings.insert(name.to_owned(), rank(rule, &alerts(), latest)),
+            _ => _ = rankings.insert(name.to_owned(), rank(rule, paging.stored(), &pages(size), latest)),
         }
-        let Ranking { shared, worst, .. } = &rankings[name];
+        let Ranking { shared, worst, firsts, .. } = &rankings[name];
         let colon = if shared.is_empty() { "" } else { ": " };
-        Some(Storm { size, words: format!("{shared}{colon}{size} groups fire. The worst are {worst}") })
+        Some(Storm {
+            size: size as u64,
+            firsts: firsts.clone(),
+            words: format!("{shared}{colon}{size} groups fire. The worst are {worst}"),
+        })
     }
 
     fn lock(&self) -> MutexGuard<'_, HashMap<String, Ranking>> {
@@ -95,38 +112,52 @@ impl StormCache {
 /// In a gradual failure every group is just over the limit when it fires, so the ranking is by the `latest` counts.
 fn rank(
     rule: &Rule,
-    alerts: &[Arc<Alert>],
+    stored: &Stored,
+    pages: &[(Id, HeldPage)],
     latest: impl Fn(&Rule, &Group) -> Option<(Tick, Counts)>,
 ) -> Ranking {
-    describe(alerts, |alert| {
-        let latest = labels::group_of(rule, &alert.group).and_then(|group| latest(rule, &group));
-        let newer = latest.filter(|(tick, _)| Some(*tick) > alert.evidence.cut_tick);
-        newer.map(|(_, counts)| counts).or_else(|| alert.evidence.counts.clone())
-    })
-}
-
-fn describe(alerts: &[Arc<Alert>], counts: impl Fn(&Alert) -> Option<Counts>) -> Ranking {
-    let mut ranked: Vec<_> = alerts.iter().map(|alert| (&**alert, counts(alert))).collect();
-    ranked.sort_by_key(|(_, counts)| Reverse(counts.as_ref().map(Counts::damage)));
-    let is_shared = |(name, value): &(&str, &str)| alerts.iter().all(|it| it.group.get(name) == Some(value));
-    let labels: Vec<_> = alerts[0].group.iter().filter(is_shared).collect();
-    let shared = labels.iter().map(|(name, value)| format!("All with {name}={value:?}")).chain(place(alerts));
-    let shared = shared.collect::<Vec<_>>().join(". ");
-    let name = |(alert, counts): &(&Alert, Option<Counts>)| {
-        let own = alert.group.iter().filter(|label| !labels.contains(label));
-        let values: Vec<_> = own.map(|(_, value)| value.escape_debug().to_string()).collect();
-        let counts = counts.as_ref().map(|counts| format!(" ({})", counts.in_brief()));
-        values.join("/") + &counts.unwrap_or_default()
+    let weigh = |(id, page): &(Id, HeldPage)| {
+        let group = page.group();
+        let newest = latest(rule, &group).into_iter().chain(page.counts()).max_by_key(|(tick, _)| *tick);
+        (group, *id, newest.map(|(_, counts)| counts))
     };
-    let worst: Vec<_> = ranked.iter().take(NAMED_GROUPS_MAX).map(name).collect();
-    let lasts = RANKING_LASTS.max(RANKING_LASTS_EACH * u32::try_from(alerts.len()).unwrap_or(u32::MAX));
-    Ranking { size: alerts.len(), shared, worst: worst.join(", "), lasts_until: Some(Instant::now() + lasts) }
+    let groups = Vec::from_iter(pages.iter().map(weigh));
+    let labels =
+        Vec::from_iter(groups[0].0.0.iter().filter(|label| groups.iter().all(|it| it.0.0.contains(label))));
+    // The sites are compared for only the first groups of a storm.
+    let evidence =
+        pages.iter().take(RANKED_AT_ONCE_MAX).map(|(id, page)| page.firing(&rule.name, *id, stored).evidence);
+    let shared = labels
+        .iter()
+        .map(|(name, value)| format!("All with {name}={value:?}"))
+        .chain(place(evidence))
+        .join(". ");
+    let name = |(group, _, counts): &(Group, Id, Option<Counts>)| {
+        let values = group
+            .0
+            .iter()
+            .filter(|label| !labels.contains(label))
+            .map(|(_, value)| value.escape_debug())
+            .join("/");
+        values + &counts.as_ref().map(|counts| format!(" ({})", counts.in_brief())).unwrap_or_default()
+    };
+    let worst = groups
+        .iter()
+        .k_smallest_by_key(NAMED_GROUPS_MAX, |it| (Reverse(it.2.as_ref().map(Counts::damage)), &it.0));
+    let firsts = groups.iter().k_smallest_by_key(RANKED_AT_ONCE_MAX, |it| &it.0).map(|it| it.1).collect();
+    let lasts = RANKING_LASTS.max(RANKING_LASTS_EACH * u32::try_from(pages.len()).unwrap_or(u32::MAX));
+    Ranking {
+        size: pages.len(),
+        firsts,
+        shared,
+        worst: worst.map(name).join(", "),
+        lasts_until: Some(Instant::now() + lasts),
+    }
 }
 
 /// The site or else the region that is blamed for three quarters of the groups whose sites were compared.
-fn place(alerts: &[Arc<Alert>]) -> Option<String> {
-    let compared: Vec<_> =
-        alerts.iter().map(|alert| &alert.evidence).filter(|it| it.blame.is_some()).collect();
+fn place(evidence: impl Iterator<Item = Evidence>) -> Option<String> {
+    let compared = Vec::from_iter(evidence.filter(|it| it.blame.is_some()));
     let is_most = |count: usize| count > 0 && 4 * count >= 3 * compared.len();
     let most = |blamed: Vec<&OwnValue>| {
         let mut counts: BTreeMap<&str, usize> = BTreeMap::new();

@@ -9,7 +9,7 @@ use safezone_protocol::{Caveat, Group, LogId, Reason, RecentInput, RuleView, Sit
 use safezone_rules::Rule;
 use safezone_rules::table::Tables;
 
-use crate::evidence::filter_of;
+use crate::evidence::{self, filter_of};
 use crate::labels;
 use crate::{Alert, Evidence, Health, Kind, Labels, LaggingSource, NotifyArgs};
 
@@ -84,7 +84,8 @@ impl Kind {
     /// How long a trouble must stay away before its alert resolves.
     pub(crate) fn clears_after_ms(self) -> u64 {
         match self {
-            Self::Crossing | Self::Uncertain => 0,
+            Self::Crossing | Self::Storm | Self::Missed | Self::Generation => 0,
+            Self::Uncertain | Self::Unconfirmed => 0,
             Self::SiteMissing
             | Self::SiteFaulty
             | Self::InputStopped
@@ -191,10 +192,16 @@ impl Inspector {
             });
         }
         self.new_until_ms = Some(new_until_ms);
+        for live in health.view.rules.iter().filter(|live| live.unconfirmed) {
+            let Some(rule) = rules.get(&live.name) else { continue };
+            let unseen = evidence::names(&stored.fleet, &[&live.missing[..], &live.excluded].concat());
+            troubles.add(Trouble::seen(unconfirmed(now_ms, rule, &unseen), 0));
+        }
         // A rule is left out of the view while its many changes are being stored, and has not been seen to be certain.
         let seen: HashSet<_> = health.view.rules.iter().map(|live| &live.name).collect();
         for rule in rules.values().filter(|rule| !seen.contains(&rule.name)) {
             troubles.add(Trouble::hidden(of_rule(now_ms, rule, &Reason::MissingSites, "").alert));
+            troubles.add(Trouble::hidden(unconfirmed(now_ms, rule, &[])));
             troubles.unseen_rules.insert(rule.name.clone());
         }
         for view in health.sites.iter() {
@@ -334,6 +341,19 @@ pub(crate) fn of_destination(now_ms: u64, destination: &str) -> Trouble {
     let (kind, evidence) = (Kind::PagesUndelivered, Evidence::in_words(summary));
     let labels = labels::of_kind(kind).with("destination", Some(destination));
     Trouble::seen(Alert::new(kind, labels, now_ms, evidence), UNDELIVERED_MS)
+}
+
+/// The leader has already waited for a lease.
+fn unconfirmed(now_ms: u64, rule: &Rule, unseen: &[String]) -> Alert {
+    let sites = if unseen.is_empty() { String::new() } else { format!(": {}", unseen.join(", ")) };
+    let summary = format!(
+        "{} is across its limit over the sites at hand, and has not paged, since input that cannot be seen may explain that{sites}. \
+         It pages once that input is back, or once `unseen_for` has run out",
+        rule.name
+    );
+    let labels = labels::of_rule(Kind::Unconfirmed, rule, &Group::default(), &BTreeMap::new(), None);
+    let evidence = Evidence { filter: filter_of(rule), ..Evidence::in_words(summary) };
+    Alert::new(Kind::Unconfirmed, labels, now_ms, evidence).worded_by(rule, &Tables::default())
 }
 
 fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trouble {

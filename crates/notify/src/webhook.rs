@@ -1,11 +1,6 @@
 //! Webhooks, signed as the Standard Webhooks specification says.
-//!
-//! A page leaves only once it is in the saved paging state, so a new leader loses none. Deliveries are recorded while
-//! later pages leave, and a new leader repeats those that were not. A page waits until its alert's last one is recorded,
-//! so a repeat never undoes a later page.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -18,26 +13,21 @@ use ring::hmac;
 use safezone_net::now;
 use safezone_protocol::Epoch;
 use serde::Serialize;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::destination::Destination;
 use crate::fingerprint::fingerprint;
 use crate::links::Links;
-use crate::paging::Outcome;
-use crate::patience::{Patience, TIMEOUT};
+use crate::paging::{Outcome, TIMEOUT_MS};
 use crate::session::Session;
 use crate::storm::{self, Storms};
 use crate::{Alert, Page, Source};
 
-/// How often it looks whether a page is due to be tried again, and the pause between rules while requests do not get through.
+/// How often it looks whether a page is due to be tried again.
 const RETRY_STEP: Duration = Duration::from_millis(20);
 
-/// The most pages in a request, for a receiver that takes batches.
-const BATCH_MAX: usize = 500;
-
-/// While many pages wait, deliveries are recorded no more often than this. Otherwise each would cost the store a write.
-const RECORD_EVERY: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_millis(TIMEOUT_MS);
 
 const MIN_SECRET_BYTES: usize = 16;
 
@@ -66,76 +56,50 @@ impl Secret {
 
 #[derive(Clone)]
 pub(crate) struct Webhook {
-    /// Names its outbox in the paging state, unless it has [inherited](crate::addresses) another.
-    pub receiver: String,
     pub destination: Destination,
     pub secret: Option<Secret>,
     pub takes_batches: bool,
 }
 
 impl Webhook {
-    /// Delivers pages, each until it is taken. It never returns.
-    pub async fn keep_delivering(&self, session: &Session<'_, impl Source>) {
-        let progressed = Notify::new();
-        let record = async {
-            let (mut paging, mut saves) = (session.paging.subscribe(), session.saves.subscribe());
-            loop {
-                while !session.quietly(|paging| paging.plan(&self.receiver)) {
-                    tokio::select! {
-                        () = progressed.notified() => {}
-                        _ = paging.changed() => {}
-                        _ = saves.changed() => {}
-                    }
-                }
-                session.save_progress(&self.receiver).await;
-                let (waiting, _) = session.paging.borrow().backlog(&self.receiver);
-                if !self.takes_batches && waiting > BATCH_MAX {
-                    sleep(RECORD_EVERY).await;
-                }
-            }
-        };
-        tokio::join!(record, self.keep_posting(session, &progressed));
-    }
-
-    async fn keep_posting(&self, session: &Session<'_, impl Source>, progressed: &Notify) {
-        let (mut saves, mut unavailable_for) = (session.saves.subscribe(), None::<Vec<Page>>);
-        let (patience, most) = (Mutex::<Patience>::default(), if self.takes_batches { BATCH_MAX } else { 1 });
-        let mut requests = FuturesUnordered::new();
+    /// Delivers the pages of the `nth` webhook, each until it is taken. It never returns.
+    pub async fn keep_delivering(&self, nth: usize, session: &Session<'_, impl Source>) {
+        let (mut paging, mut requests) = (session.paging.subscribe(), FuturesUnordered::new());
+        let (answers, mut counted) = (watch::Sender::new(Vec::new()), Instant::now());
         loop {
-            saves.mark_unchanged();
-            let (waiting, failed) = session.paging.borrow().backlog(&self.receiver);
-            self.destination.set_backlog((waiting, failed));
-            lock(&patience).note_backlog(waiting > failed && !self.takes_batches, Instant::now());
-            let room = lock(&patience).room(Instant::now());
-            let next =
-                |room| session.quietly(|it| it.next_pages(&self.receiver, now().steady_ms, most, room));
-            let Some(pages) = room.and_then(next) else {
-                let (pages, outcome): (Vec<Page>, Outcome) = tokio::select! {
-                    biased;
-                    Some(ended) = requests.next() => ended,
-                    _ = timeout(RETRY_STEP, saves.changed()) => continue,
-                };
-                session.quietly(|paging| paging.settle(&self.receiver, now().steady_ms, &pages, outcome));
-                progressed.notify_one();
-                unavailable_for = (outcome == Outcome::Unavailable).then_some(pages);
-                continue;
-            };
-            // One rule's tries have their own pauses, but there may be a thousand rules.
-            if unavailable_for.take().is_some_and(|last| last[0].alert.rule() != pages[0].alert.rule()) {
-                sleep(RETRY_STEP).await;
+            paging.mark_unchanged();
+            if counted.elapsed() >= RETRY_STEP {
+                counted = Instant::now();
+                self.destination.set_backlog(session.paging.borrow().backlog(nth));
             }
-            let request = lock(&patience).open();
-            requests.push(self.post(pages, request, &patience, session));
+            if let Some((request, pages)) = session.quietly(|it| it.next_pages(nth, now())) {
+                let answers = answers.subscribe();
+                requests.push(async move {
+                    (request, self.post(pages, patience(request, answers), session).await)
+                });
+                continue;
+            }
+            let (request, outcome) = tokio::select! {
+                biased;
+                Some(ended) = requests.next() => ended,
+                _ = timeout(RETRY_STEP, paging.changed()) => continue,
+            };
+            session.quietly(|paging| paging.settle(nth, now().steady_ms, request, outcome));
+            answers.send_modify(|answers| {
+                answers.retain(|(earlier, at): &Answer| *earlier < request && at.elapsed() < TIMEOUT);
+                answers.extend(
+                    (outcome != Outcome::TimedOut && !requests.is_empty()).then(|| (request, Instant::now())),
+                );
+            });
         }
     }
 
     async fn post(
         &self,
         pages: Vec<Page>,
-        request: u64,
-        patience: &Mutex<Patience>,
+        patience: impl Future<Output = ()>,
         session: &Session<'_, impl Source>,
-    ) -> (Vec<Page>, Outcome) {
+    ) -> Outcome {
         let (links, storms) = (session.links(), session.storms_of(pages.iter().map(|page| &page.alert)));
         let posted = Vec::from_iter(pages.iter().map(|page| Posted::new(page, &links, &storms)));
         let (id, body) = if self.takes_batches {
@@ -152,16 +116,25 @@ impl Webhook {
         if let Some(secret) = &self.secret {
             headers.insert("webhook-signature", header(&secret.sign(&id, unix_s, &body)));
         }
-        let waiting = async {
-            let deadline = || lock(patience).deadline(request, Instant::now());
-            while Instant::now() < deadline() {
-                sleep_until(deadline()).await;
-            }
-        };
-        let outcome =
-            self.destination.post(body.into_bytes(), headers, TIMEOUT, &session.fence, waiting).await;
-        lock(patience).close(request, outcome, Instant::now());
-        (pages, outcome)
+        self.destination.post(body.into_bytes(), headers, TIMEOUT, &session.fence, patience).await
+    }
+}
+
+/// A request's number, and when it was answered while others were open.
+type Answer = (u64, Instant);
+
+/// Ends when a request is to be given up. A receiver that works on one at a time begins on it only once it has answered the
+/// earlier ones, so its time starts afresh at each of those.
+async fn patience(request: u64, answers: watch::Receiver<Vec<Answer>>) {
+    let mut began = Some(Instant::now());
+    while let Some(since) = began {
+        sleep_until(since + TIMEOUT).await;
+        began = answers
+            .borrow()
+            .iter()
+            .filter(|(other, at)| *other < request && *at > since)
+            .map(|it| it.1)
+            .max();
     }
 }
 
@@ -194,10 +167,6 @@ impl<'a> Posted<'a> {
             url,
         }
     }
-}
-
-fn lock(patience: &Mutex<Patience>) -> MutexGuard<'_, Patience> {
-    patience.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[cfg(test)]

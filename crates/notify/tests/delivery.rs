@@ -14,10 +14,9 @@ use prometheus_client::registry::Registry;
 use reqwest::Url;
 use safezone_notify::{Counts, Health, News, Notifier, NotifyArgs, Source};
 use safezone_protocol::store::{AlertState, Rules, Stored};
-use safezone_protocol::{
-    AlertId, Change, Cut, Decision, Epoch, Group, Incident, Phase, Reason, SiteId, Status, Term, Tick,
-};
+use safezone_protocol::{AlertId, Change, Cut, Decision, Epoch, Group, Incident, Phase, Status, Term, Tick};
 use safezone_rules::{Rule, RuleSet};
+use safezone_store::Published;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -32,16 +31,12 @@ rule = [
 /// Shorter than any request's timeout, so that waiting behind a hung receiver fails a test.
 const PATIENCE: Duration = Duration::from_millis(1900);
 
-const START_BYTES: usize = 100_000;
-
 #[derive(Default)]
 struct Store {
     /// With 0, its changes are of a term before any coordinator's first.
     epochs_after: u64,
     term: AtomicU64,
     down: AtomicBool,
-    /// Whether it refuses to record deliveries.
-    loses_deliveries: AtomicBool,
     /// How long it takes to read the history from its start.
     replay_ms: AtomicU64,
     /// How often it has been asked for a group's counts.
@@ -51,17 +46,15 @@ struct Store {
     has_no_lease: AtomicBool,
     /// Whether there is a new term, of which the leader learns only by its next read.
     has_unseen_term: AtomicBool,
-    /// How often a leader has loaded the paging state.
+    /// How often a leader has taken over.
     loads: AtomicU64,
-    is_behind: AtomicBool,
-    /// Whether it keeps a leader waiting that reads all of a note that is large, or asks for a group's counts.
-    holds_large_notes: AtomicBool,
+    /// Whether it keeps a leader waiting that asks for a group's counts.
     holds_lookups: AtomicBool,
     /// The leader has given way.
     gave_way: tokio::sync::Notify,
     /// The standbys that have, by the terms that they were started with.
     stood_back: Mutex<HashSet<u64>>,
-    changes: Mutex<Vec<Arc<Change>>>,
+    changes: Mutex<Vec<Published>>,
     stored: Mutex<Option<Stored>>,
     saved: Mutex<HashMap<String, Vec<u8>>>,
 }
@@ -89,7 +82,7 @@ impl Store {
         let incident = if across { live.or(Some(new)) } else { live.map(|it| it.in_phase(Phase::Ended)) };
         stored.update_alerts([(id, across.then(|| AlertState { incident, ..AlertState::default() }))]);
         let (rule, holders) = (rule.into(), Vec::new());
-        changes.push(Arc::new(Change {
+        changes.push(Published::from(Change {
             epoch,
             rule,
             group,
@@ -105,6 +98,16 @@ impl Store {
     /// Starts a new leader. The old one runs on.
     fn elect(self: &Arc<Self>, args: &NotifyArgs) {
         self.start(Term(self.term.fetch_add(1, SeqCst) + 1), args);
+    }
+
+    /// The same, and waits until it has saved the cells.
+    async fn elect_and_wait(self: &Arc<Self>, args: &NotifyArgs) {
+        let cells = || self.saved.lock().unwrap().get("cells").cloned();
+        let before = cells();
+        self.elect(args);
+        while cells() == before {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 
     /// Starts a coordinator, which leads while `term` is the stored one.
@@ -135,10 +138,6 @@ impl Source for Leader {
 
     fn following(&self) -> Option<Term> {
         Some(Term(self.store.term.load(SeqCst))).filter(|term| *term != self.term)
-    }
-
-    fn mended_in(&self) -> Term {
-        Term(0)
     }
 
     async fn give_way(&self) {
@@ -172,10 +171,8 @@ impl Source for Leader {
             std::thread::sleep(Duration::from_millis(self.store.replay_ms.load(SeqCst)));
         }
         let all = self.store.changes.lock().unwrap();
-        let changes = all[all.partition_point(|change| change.epoch <= after)..].to_vec();
-        let mut stored = self.store.stored.lock().unwrap().get_or_insert_with(empty).clone();
-        Arc::make_mut(&mut stored.lineage).lost =
-            self.store.is_behind.load(SeqCst).then(|| (SiteId(0), Default::default()));
+        let changes = all[all.partition_point(|change| change.epoch() <= after)..].to_vec();
+        let stored = self.store.stored.lock().unwrap().get_or_insert_with(empty).clone();
         News { stored, changes, has_gap: false }
     }
 
@@ -195,27 +192,12 @@ impl Source for Leader {
         vec![format!("http://leader-{}", self.term), "http://standby".into()]
     }
 
-    fn explain(&self, _: &Reason, _: &[SiteId]) -> String {
-        String::new()
-    }
-
     async fn load(&self, name: &str) -> Option<Vec<u8>> {
-        let note = self.store.saved.lock().unwrap().get(name).cloned()?;
-        while note.len() > START_BYTES && self.store.holds_large_notes.load(SeqCst) {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        Some(note)
-    }
-
-    async fn load_start(&self, name: &str) -> Option<Vec<u8>> {
         self.store.loads.fetch_add(u64::from(name == "pages"), SeqCst);
-        self.store.saved.lock().unwrap().get(name).map(|note| note[..note.len().min(START_BYTES)].into())
+        self.store.saved.lock().unwrap().get(name).cloned()
     }
 
     async fn save(&self, term: Term, name: &str, bytes: Vec<u8>) -> bool {
-        if name.starts_with("delivered") && self.store.loses_deliveries.load(SeqCst) {
-            return false;
-        }
         let may_save = self.store.term.load(SeqCst) == term.0 && !self.store.down.load(SeqCst);
         if may_save {
             self.store.saved.lock().unwrap().insert(name.into(), bytes);
@@ -300,13 +282,13 @@ async fn a_new_leader_delivers_in_order_what_the_old_one_could_not() {
     webhook.broken.store(false, SeqCst);
 
     let mut pages = vec![webhook.next().await];
-    while pages.last().unwrap()["epoch"] != 4 {
+    while pages.len() < 4 {
         pages.push(webhook.next().await);
+        pages.dedup_by_key(|page| page["id"].clone());
     }
     assert_eq!(pages[0]["id"], refused["id"]);
-    let mut epochs: Vec<_> = pages.iter().map(|page| page["epoch"].as_u64().unwrap()).collect();
-    epochs.dedup();
-    assert_eq!(epochs, [1, 2, 3, 4]);
+    assert_eq!(Vec::from_iter(pages.iter().map(|page| &page["alert"]["evidence"]["epoch"])), [1, 2, 3, 4]);
+    assert!(pages.is_sorted_by_key(|page| page["epoch"].as_u64()));
 }
 
 #[tokio::test]
@@ -387,9 +369,9 @@ async fn a_resolved_alert_is_sent_once_by_any_leader_and_again_only_if_alertmana
     let mut alertmanager =
         Receiver::also_serving(get(async move || Json(listed.lock().unwrap().clone()))).await;
     let (store, args) = (Arc::new(Store::default()), named_at(&alertmanager.url));
+    store.elect_and_wait(&args).await;
     (0..2).for_each(|_| store.flip());
-    store.elect(&args);
-    assert_eq!(resolutions(&mut alertmanager, 3).await, [true, false, false]);
+    assert_eq!(resolutions(&mut alertmanager, 7).await.iter().filter(|is_so| **is_so).count(), 1);
     store.elect(&args);
     assert_eq!(resolutions(&mut alertmanager, 2).await, [false, false]);
 
@@ -401,8 +383,6 @@ async fn a_resolved_alert_is_sent_once_by_any_leader_and_again_only_if_alertmana
 async fn a_storm_runs_ahead_of_the_store_but_no_repeat_undoes_a_later_page_or_takes_the_epoch_back() {
     let (store, mut webhook) = (Arc::new(Store::default()), Receiver::start().await);
     let args = NotifyArgs { webhook: vec![webhook.url.clone()], ..NotifyArgs::default() };
-    store.loses_deliveries.store(true, SeqCst);
-    store.commit("keyed", Some(0), true);
     let mut until_it_waits = async |expected: usize| {
         let mut pages = Vec::new();
         while pages.len() < expected {
@@ -413,40 +393,32 @@ async fn a_storm_runs_ahead_of_the_store_but_no_repeat_undoes_a_later_page_or_ta
         }
         pages
     };
-    let ids = |pages: &[Value]| pages.iter().map(|page| page["id"].clone()).collect::<Vec<_>>();
-
-    store.elect(&args);
+    let ids = |pages: &[Value]| HashSet::<_>::from_iter(pages.iter().map(|page| page["id"].clone()));
+    store.elect_and_wait(&args).await;
+    store.down.store(true, SeqCst);
+    store.commit("keyed", Some(0), true);
     let mut first = until_it_waits(1).await;
     store.commit("keyed", Some(1), true);
     store.commit("keyed", Some(0), false);
     first.extend(until_it_waits(1).await);
     assert_eq!(first.len(), 2, "a resolution left before its alert's first page was recorded");
-    store.loses_deliveries.store(false, SeqCst);
+    store.down.store(false, SeqCst);
     assert_eq!(until_it_waits(1).await[0]["state"], "resolved");
 
-    store.loses_deliveries.store(true, SeqCst);
-    // The SAFE groups between them give each of these pages an epoch of its own.
-    (2..2102).for_each(|key| store.commit("keyed", Some(key), key % 2 == 0));
-    let second = until_it_waits(968).await;
+    store.down.store(true, SeqCst);
+    (2..92).for_each(|key| store.commit("keyed", Some(key), true));
+    let second = until_it_waits(90).await;
     store.elect(&args);
-    store.loses_deliveries.store(false, SeqCst);
-    let third = until_it_waits(1050).await;
-    let (old, new) = (HashSet::<_>::from_iter(ids(&second)), HashSet::from_iter(ids(&third)));
-    assert_eq!([second.len(), old.len(), third.len(), new.len()], [968, 968, 1050, 1050]);
-    assert!(old.is_subset(&new), "a page whose delivery was not recorded did not come again");
-    // Each page is of another group, so their order is free. But a receiver must still remember the id of each repeat.
-    let mut places = HashMap::new();
-    for id in ids(&second).into_iter().chain(ids(&third)) {
-        let count = places.len();
-        let since = count - *places.entry(id).or_insert(count);
-        assert!(since <= 1000, "a page came again after {since} ids");
-    }
+    store.down.store(false, SeqCst);
+    let third = until_it_waits(90).await;
+    assert_eq!([second.len(), ids(&second).len(), third.len()], [90; 3]);
+    assert_eq!(ids(&second), ids(&third), "a page whose delivery was not recorded did not come again");
     assert!([first, second, third].concat().is_sorted_by_key(|page| page["epoch"].as_u64()));
 }
 
 #[tokio::test]
 async fn a_forgotten_alert_is_resolved_though_alertmanager_first_fails_to_list_it() {
-    let labels = json!({"alertname": "slow", "rule": "slow"});
+    let labels = first_incident();
     let (held, asked) =
         (json!([{"labels": labels, "startsAt": "2020-01-01T00:00:00Z"}]), Arc::new(AtomicBool::new(false)));
     let list =
@@ -457,7 +429,7 @@ async fn a_forgotten_alert_is_resolved_though_alertmanager_first_fails_to_list_i
     let store = Arc::new(Store::default());
     (0..2).for_each(|_| store.flip());
     store.changes.lock().unwrap().remove(0);
-    store.elect(&NotifyArgs { alertmanager: vec![alertmanager.url.clone()], ..NotifyArgs::default() });
+    store.elect(&named_at(&alertmanager.url));
 
     for _ in 0..6 {
         let told = alertmanager.next().await;
@@ -486,7 +458,9 @@ async fn a_flood_of_one_rule_holds_up_no_other_and_a_new_leader_loses_none_of_th
     let mut ids: HashSet<_> = pages.iter().map(|page| page["id"].clone()).collect();
     while ids.len() < 601 {
         pages.push(webhook.next().await);
-        ids.insert(pages[pages.len() - 1]["id"].clone());
+        ids.extend(
+            pages.last().filter(|page| page["alert"]["kind"] == "crossing").map(|page| page["id"].clone()),
+        );
     }
     assert!(pages.is_sorted_by_key(|page| page["epoch"].as_u64()));
 }
@@ -506,7 +480,7 @@ async fn a_flood_is_not_ranked_anew_for_each_request_and_another_rules_alert_sti
         }
         if is_first.swap(false, SeqCst) {
             shared.commit("slow", None, true);
-            let has_it = |saved: &Vec<u8>| String::from_utf8_lossy(saved).contains(r#""rule":"slow""#);
+            let has_it = |saved: &Vec<u8>| String::from_utf8_lossy(saved).contains(r#""slow":"#);
             while !shared.saved.lock().unwrap().values().any(has_it) {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
@@ -639,52 +613,6 @@ async fn fleets_that_share_an_alertmanager_have_watchdogs_of_their_own() {
 }
 
 #[tokio::test]
-async fn while_the_store_lacks_the_fleets_rules_their_alerts_are_kept_from_lapsing() {
-    let alert = |fleet| json!({"labels": {"rule": "unknown", "safezone_fleet": fleet}, "startsAt": LONG_AGO});
-    let held = json!([alert("ours"), alert("foreign")]);
-    let mut alertmanager = Receiver::also_serving(get(async move || Json(held))).await;
-    let store = Arc::new(Store::default());
-    store.is_behind.store(true, SeqCst);
-    store.elect(&named_at(&alertmanager.url));
-    for _ in 0..6 {
-        if let [ours, watchdog] = &alertmanager.next().await.as_array().unwrap()[..] {
-            assert_eq!(ours["labels"]["safezone_fleet"], "ours");
-            return assert!(ours["endsAt"].as_str() > watchdog["endsAt"].as_str());
-        }
-    }
-    panic!("the alert is not repeated");
-}
-
-#[tokio::test]
-async fn a_page_that_the_store_has_forgotten_is_kept_from_lapsing_until_it_is_safe() {
-    let (soon, late) = ("2020-01-01T00:15:00.000Z", "2100-01-01T00:00:00.000Z");
-    let alert = |name, rule, team, fleet, end| {
-        json!({"labels": {"alertname": name, "rule": rule, "team": team, "safezone_fleet": fleet}, "startsAt": "2020-01-01T00:00:00Z",
-               "endsAt": end})
-    };
-    let held = json!([
-        alert("slow", "slow", "ours", "ours", soon),
-        alert("slow", "slow", "of another fleet", "theirs", soon),
-        alert("slow", "slow", "repeated by someone", "ours", late),
-        alert("SafezoneUncertain", "slow", "no page", "ours", soon),
-        alert("removed", "removed", "of no rule", "ours", soon),
-    ]);
-    let mut alertmanager = Receiver::also_serving(get(async move || Json(held))).await;
-    let store = Arc::new(Store::default());
-    store.commit("slow", None, true);
-    store.elect(&named_at(&alertmanager.url));
-    for _ in 0..6 {
-        if let [_firing, forgotten @ .., watchdog] = &alertmanager.next().await.as_array().unwrap()[..]
-            && !forgotten.is_empty()
-        {
-            assert_eq!(Vec::from_iter(forgotten.iter().map(|it| &it["labels"]["team"])), ["ours"]);
-            return assert!(forgotten[0]["endsAt"].as_str() > watchdog["endsAt"].as_str());
-        }
-    }
-    panic!("the alert is not repeated");
-}
-
-#[tokio::test]
 async fn an_alert_that_a_proxy_refuses_holds_up_no_other_of_its_rule() {
     let (store, (listener, url)) = (Arc::new(Store::default()), listen().await);
     let (sender, mut keys) = mpsc::unbounded_channel();
@@ -759,42 +687,18 @@ async fn a_receiver_that_is_always_slow_is_not_taken_for_out_of_reach() {
 }
 
 #[tokio::test]
-async fn an_incident_that_an_old_store_never_heard_of_is_not_resolved_as_the_one_before() {
-    const LATER: &str = "2100-01-01T00:00:00.000Z";
-    let labels = json!({"alertname": "slow", "rule": "slow", "incident": "9", "safezone_fleet": "ours"});
-    let held = json!([{"labels": labels, "startsAt": LATER}]);
-    let mut alertmanager = Receiver::also_serving(get(async move || Json(held))).await;
-    let store = Arc::new(Store::default());
-    store.is_behind.store(true, SeqCst);
-    (0..2).for_each(|_| store.flip());
-    store.elect(&named_at(&alertmanager.url));
-    // The first request has the end of the earlier incident, which is news to a leader with no notes.
-    alertmanager.next().await;
-    for _ in 0..6 {
-        if let [alert, watchdog] = &alertmanager.next().await.as_array().unwrap()[..] {
-            assert!(alert["endsAt"].as_str() > watchdog["endsAt"].as_str(), "it is resolved");
-            return assert_eq!(alert["startsAt"], LATER);
-        }
-    }
-    panic!("the alert is not repeated");
-}
-
-#[tokio::test]
-async fn a_recovery_that_the_last_leader_could_not_send_is_sent_after_the_first_listing() {
+async fn a_recovery_that_the_last_leader_could_not_send_is_sent_although_alertmanager_stops_listing() {
     let held = json!([{"labels": first_incident(), "startsAt": "2020-01-01T00:00:00Z"}]);
     let asked = Arc::new(AtomicBool::new(false));
     let list_once =
         async move || if asked.swap(true, SeqCst) { Err(StatusCode::BAD_GATEWAY) } else { Ok(Json(held)) };
     let mut alertmanager = Receiver::also_serving(get(list_once)).await;
     let (store, (_hung, hung_url)) = (Arc::new(Store::default()), listen().await);
+    store.elect_and_wait(&named_at(&hung_url)).await;
     (0..2).for_each(|_| store.flip());
-    store.elect(&named_at(&hung_url));
-    while !store.saved.lock().unwrap().contains_key("pages") {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
     store.elect(&named_at(&alertmanager.url));
-    for _ in 0..4 {
-        if alertmanager.next().await[0]["labels"]["rule"] == "slow" {
+    for _ in 0..6 {
+        if alertmanager.next().await[0]["annotations"]["status"] == "SAFE" {
             return;
         }
     }
@@ -898,17 +802,6 @@ async fn a_leader_whose_own_reads_are_slow_sends_nothing_after_a_pause_in_which_
 
 const FLOOD: u32 = 2500;
 
-/// A store in which a leader that reached no receiver has saved a flood.
-async fn with_a_flood_saved(args: impl Fn(Url) -> NotifyArgs) -> Arc<Store> {
-    let (store, (_hung, hung_url)) = (Arc::new(Store::default()), listen().await);
-    (0..FLOOD).for_each(|key| store.commit("keyed", Some(key), true));
-    store.elect(&args(hung_url));
-    while store.saved.lock().unwrap().get("pages").is_none_or(|note| note.len() <= START_BYTES) {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-    store
-}
-
 impl Receiver {
     /// Reads pages, or requests to Alertmanager, until so many alerts of a rule have come.
     async fn hear_of(&mut self, rule: &str, count: u32) {
@@ -923,33 +816,6 @@ impl Receiver {
         };
         assert!(timeout(15 * PATIENCE, hearing).await.is_ok(), "{rule} is held up");
     }
-}
-
-#[tokio::test]
-async fn a_new_leader_pages_for_another_rule_while_it_waits_for_a_floods_checkpoint() {
-    let (mut webhook, mut alertmanager) = (Receiver::start().await, Receiver::start().await);
-    let args = |url| NotifyArgs { webhook: vec![webhook.url.clone()], ..paging_at(&url) };
-    webhook.broken.store(true, SeqCst);
-    let store = with_a_flood_saved(args).await;
-    store.holds_large_notes.store(true, SeqCst);
-    store.elect(&args(alertmanager.url.clone()));
-    store.commit("slow", None, true);
-    webhook.broken.store(false, SeqCst);
-    webhook.hear_of("slow", 1).await;
-    alertmanager.hear_of("slow", 1).await;
-
-    store.holds_large_notes.store(false, SeqCst);
-    alertmanager.hear_of("keyed", FLOOD).await;
-    webhook.hear_of("keyed", 10).await;
-}
-
-#[tokio::test]
-async fn a_checkpoint_that_is_damaged_beyond_its_head_is_made_again_from_the_history() {
-    let (store, mut alertmanager) =
-        (with_a_flood_saved(|url| paging_at(&url)).await, Receiver::start().await);
-    store.elect(&paging_at(&alertmanager.url));
-    store.saved.lock().unwrap().get_mut("pages").unwrap().pop();
-    alertmanager.hear_of("keyed", FLOOD).await;
 }
 
 #[tokio::test]
@@ -1030,10 +896,7 @@ async fn an_open_alert_that_alertmanager_never_got_is_sent_after_a_cold_start_wi
     let mut alertmanager = Receiver::also_serving(get(answer)).await;
     let (store, (_hung, hung_url)) = (Arc::new(Store::default()), listen().await);
     store.flip();
-    store.elect(&paging_at(&hung_url));
-    while !store.saved.lock().unwrap().contains_key("pages") {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
+    store.elect_and_wait(&paging_at(&hung_url)).await;
     store.elect(&paging_at(&alertmanager.url));
     assert!(is_soon_told_that_it_fires(&mut alertmanager).await, "the open alert is not sent");
 }
@@ -1167,8 +1030,8 @@ async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {
         }
     };
     let mut alertmanager = Receiver::also_serving(get(answer)).await;
+    store.elect_and_wait(&named_at(&alertmanager.url)).await;
     [(0, true), (1, true), (0, false)].into_iter().for_each(|(key, is)| store.commit("keyed", Some(key), is));
-    store.elect(&NotifyArgs { fleet_name: Some("ours".into()), ..paging_at(&alertmanager.url) });
     let mut keys_in_next_requests = async |requests: usize, hold: Duration| {
         let (mut keys, began) = (Vec::new(), std::time::Instant::now());
         for _ in 0..requests {
@@ -1183,7 +1046,7 @@ async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {
         keys.retain(|keys| keys.contains('0'));
         keys
     };
-    assert_eq!(keys_in_next_requests(6, Duration::ZERO).await.len(), 1);
+    assert_eq!(keys_in_next_requests(8, Duration::ZERO).await.len(), 1);
     *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
     keys_in_next_requests(10, Duration::from_secs(2)).await
 }
@@ -1210,8 +1073,8 @@ async fn restart_beside_another_sender() -> (Arc<Store>, Receiver) {
         }
     };
     let mut alertmanager = Receiver::also_serving(get(answer)).await;
+    store.elect_and_wait(&named_at(&alertmanager.url)).await;
     [true, false].into_iter().for_each(|is_firing| store.commit("keyed", Some(0), is_firing));
-    store.elect(&NotifyArgs { fleet_name: Some("ours".into()), ..paging_at(&alertmanager.url) });
     assert_eq!(words_of_key_0(&mut alertmanager, 6).await.last(), Some(&false));
     *started.lock().unwrap() = "2100-01-01T00:00:00.000Z";
     has_other.store(false, SeqCst);
@@ -1256,9 +1119,9 @@ async fn words_around_a_takeover_after_a_restart(requests: usize) -> [Vec<bool>;
         _ => Json(json!([])),
     };
     let mut alertmanager = Receiver::also_serving(get(answer)).await;
-    [true, false].into_iter().for_each(|is_firing| store.commit("keyed", Some(0), is_firing));
     let args = paging_at(&alertmanager.url);
-    store.elect(&args);
+    store.elect_and_wait(&args).await;
+    [true, false].into_iter().for_each(|is_firing| store.commit("keyed", Some(0), is_firing));
     store.start(Term(2), &args);
     while words_of_key_0(&mut alertmanager, 1).await != [false] {}
     let first = words_of_key_0(&mut alertmanager, requests).await;
@@ -1275,11 +1138,9 @@ async fn an_incident_that_ends_before_a_new_leader_pages_still_fires_at_alertman
     let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
     let mut alertmanager = Receiver::start().await;
     let args = paging_at(&alertmanager.url);
-    store.elect(&args);
+    store.elect_and_wait(&args).await;
     store.start(Term(2), &args);
-    while !store.saved.lock().unwrap().contains_key("heard/alertmanager") {
-        alertmanager.next().await;
-    }
+    alertmanager.next().await;
     // Neither leader runs until this task next waits.
     [true, false].into_iter().for_each(|is_firing| store.commit("keyed", Some(0), is_firing));
     store.term.store(2, SeqCst);
@@ -1347,16 +1208,12 @@ async fn a_webhook_that_one_leader_lacked_gets_the_end_of_its_open_page_and_no_i
         store.elect(&only(&webhook.url));
         webhook.hear_of("slow", 1).await;
 
-        store.elect(&if is_paging_off { NotifyArgs::default() } else { only(&other.url) });
+        store.elect_and_wait(&if is_paging_off { NotifyArgs::default() } else { only(&other.url) }).await;
         store.commit("slow", None, false);
         [(0, true), (0, false), (1, true)]
             .into_iter()
             .for_each(|(key, is)| store.commit("keyed", Some(key), is));
-        if is_paging_off {
-            while !store.saved.lock().unwrap().contains_key("unpaged-term") {
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-        } else {
+        if !is_paging_off {
             other.hear_of("keyed", 1).await;
         }
 
@@ -1373,7 +1230,7 @@ async fn a_webhook_that_one_leader_lacked_gets_the_end_of_its_open_page_and_no_i
 }
 
 #[tokio::test]
-async fn a_webhook_that_falls_behind_gets_several_groups_at_once_with_one_epoch() {
+async fn a_webhook_gets_as_many_groups_at_once_as_it_declares_with_one_epoch() {
     let store = Arc::new(Store { epochs_after: Epoch::start_of(Term(1)).0, ..Store::default() });
     let (listener, url) = listen().await;
     let ((sender, mut arrivals), open) = (mpsc::unbounded_channel(), Arc::new(Mutex::new(Vec::new())));
@@ -1385,7 +1242,7 @@ async fn a_webhook_that_falls_behind_gets_several_groups_at_once_with_one_epoch(
     };
     tokio::spawn(axum::serve(listener, Router::new().fallback_service(post(take))).into_future());
     (0..150).for_each(|key| store.commit("keyed", Some(key), true));
-    store.elect(&NotifyArgs { webhook: vec![url], ..NotifyArgs::default() });
+    store.elect(&NotifyArgs { webhook: vec![url], webhook_concurrency: 6, ..NotifyArgs::default() });
     let (mut ids, mut most) = (HashSet::new(), 0);
     while ids.len() < 300 {
         let (id, epochs) = timeout(10 * PATIENCE, arrivals.recv()).await.expect("a page comes").unwrap();

@@ -73,7 +73,7 @@ fn column(operand: &str) -> Option<String> {
 }
 
 /// The columns of a table that a template reads.
-pub(crate) fn columns_in(template: &str) -> impl Iterator<Item = String> {
+pub fn columns_in(template: &str) -> impl Iterator<Item = String> {
     let actions = template.split("{{").skip(1).filter_map(|rest| Some(rest.split_once("}}")?.0));
     actions.flat_map(tokens).filter_map(column)
 }

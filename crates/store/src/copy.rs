@@ -223,10 +223,9 @@ impl LocalCopy {
     /// The retained changes after `cursor`, oldest first. If the history has lost some, those that are still in force or
     /// wait for the pager are here. After a storm it takes long to gather those, which needs no lock on the copy.
     pub fn retained_after(&self, cursor: Epoch) -> impl Iterator<Item = Published> + use<> {
-        let has_gap = self.history.after(cursor, 1).is_err();
+        let has_gap = self.history.lacks_any_after(cursor);
         let is_later = move |past: &&Published| past.epoch() > cursor;
-        let unpaged = self.history.unpaged.all().take_while(|_| has_gap).filter(is_later);
-        let mut changes = Vec::from_iter(unpaged.chain(self.history.held_after(cursor)).cloned());
+        let mut changes = Vec::from_iter(self.history.kept_after(cursor).cloned());
         let statuses = has_gap.then(|| self.statuses.clone());
         let gather = move || {
             if let Some(statuses) = statuses {
@@ -285,6 +284,7 @@ impl LocalCopy {
         needed.extend(self.retained().map(|published| published.stamp()));
         needed.extend(self.configs.values().map(|(stamp, _)| stamp));
         needed.extend(self.edits.values().flatten().chain(&self.idle_calls).map(|(stamp, _)| stamp));
+        needed.extend(&self.history.paged_records);
         needed.extend(self.ended_incidents.needed());
         needed.extend(self.checkpoints.needed());
         needed.extend(self.shards.needed());
@@ -302,7 +302,7 @@ impl LocalCopy {
     }
 
     fn retained(&self) -> impl Iterator<Item = &Published> {
-        self.history.newest_first().chain(self.history.unpaged.all()).chain(self.statuses.all())
+        self.history.newest_first().chain(&self.history.unread).chain(self.statuses.all())
     }
 
     /// A record has this `version` of a subject. Any edit that made a later one was lost with a store that the other coordinators

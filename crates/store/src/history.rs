@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 use safezone_protocol::Epoch;
 
 use crate::Published;
-use crate::record::Record;
-use crate::unpaged::Unpaged;
+use crate::record::{Record, Stamp};
 
 /// How much history to keep. What is still in force is kept whatever its age.
 #[derive(Clone, Copy, Debug)]
@@ -15,16 +14,16 @@ pub struct Retention {
     pub changes: usize,
     /// The most bytes of changes and cuts, before compression.
     pub bytes: usize,
-    /// The most changes and bytes that are kept besides, until the pager has saved them. None if nothing is paged.
-    pub unpaged: Option<(usize, usize)>,
+    /// Whether a pager reads the changes. None is then forgotten until it has.
+    pub is_paged: bool,
 }
 
 impl Retention {
     /// Only what is in force, and the changes of the last record that had any.
-    pub const NONE: Self = Self { changes: 0, bytes: 0, unpaged: None };
+    pub const NONE: Self = Self { changes: 0, bytes: 0, is_paged: false };
 
     /// Every change.
-    pub const ALL: Self = Self { changes: usize::MAX, bytes: usize::MAX, unpaged: None };
+    pub const ALL: Self = Self { changes: usize::MAX, bytes: usize::MAX, is_paged: false };
 }
 
 /// Some change after the cursor is no longer held.
@@ -39,8 +38,11 @@ pub struct History {
     bytes: usize,
     /// The last epoch, whether or not its change is held.
     epoch: Epoch,
-    /// The older changes that the pager has yet to save.
-    pub unpaged: Unpaged,
+    /// The last change that the pager has read, and the later ones that are too old to be among `changes`.
+    read: Epoch,
+    pub(crate) unread: VecDeque<Published>,
+    /// The records that it makes its pages from.
+    pub(crate) paged_records: Vec<Stamp>,
 }
 
 impl History {
@@ -77,19 +79,27 @@ impl History {
         if found.len() < limit && cursor < self.epoch { Err(Gone) } else { Ok(found) }
     }
 
-    /// Whether the store had a change after `cursor` that is not held. Unlike [`Gone`], that is not so if it has only gone backward.
+    /// The changes after `cursor` that are held or that the pager has yet to read, oldest first.
+    pub(crate) fn kept_after(&self, cursor: Epoch) -> impl Iterator<Item = &Published> {
+        self.unread
+            .range(self.unread.partition_point(|it| it.epoch() <= cursor)..)
+            .chain(self.held_after(cursor))
+    }
+
+    /// Whether the store had a change after `cursor` that is not among those. Unlike [`Gone`], that is not so if it has only gone backward.
     pub fn lacks_any_after(&self, cursor: Epoch) -> bool {
-        self.held_after(cursor).next().map_or(self.epoch, Published::previous) > cursor
+        self.kept_after(cursor).next().map_or(self.epoch, Published::previous) > cursor
+    }
+
+    /// The pager has read the changes up to `epoch`, and needs these `records` of them to stay in the store.
+    pub fn keep_for_pages(&mut self, epoch: Epoch, records: Vec<Stamp>) {
+        (self.read, self.paged_records) = (epoch, records);
+        self.unread.drain(..self.unread.partition_point(|it| it.epoch() <= epoch));
     }
 
     /// Takes a record's changes, and gives them back as they are published. None of them takes the epoch back.
     pub(crate) fn push(&mut self, record: &mut Record) -> impl Iterator<Item = &Published> {
         let (previous, held) = (record.previous, self.changes.len());
-        if previous > self.epoch {
-            // Some records have been deleted, which they are only once they are paged. Among those before them, an
-            // incident may have its beginning and lack its end.
-            self.unpaged.release(previous);
-        }
         self.epoch = self.epoch.max(previous);
         for published in record.changes.drain(..) {
             if published.epoch() > self.epoch {
@@ -106,9 +116,7 @@ impl History {
             && let Some(oldest) = self.changes.pop_front_if(|oldest| oldest.epoch() <= spared)
         {
             self.bytes -= oldest.bytes();
-            if let Some(room) = retention.unpaged {
-                self.unpaged.push(oldest, room);
-            }
+            self.unread.extend((retention.is_paged && oldest.epoch() > self.read).then_some(oldest));
         }
     }
 }

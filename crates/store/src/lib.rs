@@ -20,7 +20,6 @@ mod statuses;
 mod stream_grace;
 mod succession;
 mod tables;
-mod unpaged;
 mod writer;
 
 pub use compose::{Base, CommitPlan, check_room};
@@ -34,5 +33,4 @@ pub use serve::{DetachedRule, InForce, Leased, ServedRule};
 pub use statuses::Statuses;
 pub use stream_grace::StreamGrace;
 pub use succession::Continuity;
-pub use unpaged::{UNPAGED_MAX, Unpaged};
 pub use writer::{Append, Step, Writer, Writing};

@@ -74,11 +74,6 @@ impl Writer {
         Self { author, incarnation, records_tried: 0, mended_in, restated_in, continuity }
     }
 
-    /// The last term that it tried to claim from a store that lacked a record.
-    pub fn mended_in(&self) -> Term {
-        self.mended_in
-    }
-
     /// The next step of a request. `edit` says who is behind the next change of rules or fleet.
     pub fn next(&mut self, writing: &mut Writing, mut base: Base, edit: Option<Edit>) -> Step {
         let (known, term) = (base.head, writing.term);

@@ -48,7 +48,7 @@ pub fn pages(visits: &[Visit]) -> Vec<Page> {
             continue;
         }
         known = copy.stamp;
-        paging.catch_up(*at_ms, &news, |_, _| String::new());
+        paging.catch_up(*at_ms, news);
         for page in paging.undelivered(RECEIVER).unwrap_or_default() {
             paging.delivered(RECEIVER, page.number);
             let alert = page.alert;

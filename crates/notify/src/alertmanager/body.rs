@@ -7,12 +7,16 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Serialize, Serializer};
 
-use super::listing::{ALERT_LIFETIME_MS, Held, OWN_ID, STANDBY, watchdog_labels};
+use super::listing::{Held, STANDBY, watchdog_labels};
 use crate::evidence::short;
-use crate::labels::{FLEET, INCIDENT};
+use crate::labels::{FLEET, FLEET_ID, GENERATION, KEY};
 use crate::links::Links;
 use crate::storm::{self, Storms};
 use crate::{Alert, CategoryShare, Labels, OwnValue};
+
+/// How long Alertmanager is told to believe in a firing alert. It calls one that lapses resolved, so this outlasts any
+/// outage of the coordinators.
+const ALERT_LIFETIME_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 
 /// The watchdog alone lapses when the coordinators are gone, which is how on-call hears of that.
 const WATCHDOG_LIFETIME_MS: u64 = 30_000;
@@ -28,19 +32,12 @@ struct Posted<'a> {
     ends_at: String,
     #[serde(rename = "generatorURL")]
     generator_url: String,
-    labels: Texts<'a>,
+    labels: Labels,
     starts_at: String,
 }
 
 fn texts(labels: &Labels) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
     labels.iter().map(|(name, text)| (name, text.into()))
-}
-
-/// An alert's labels in Alertmanager.
-fn labels_of(alert: &Alert) -> Texts<'_> {
-    let fleet = alert.fleet.as_ref().map(|fleet| (FLEET, fleet.into()));
-    let id = alert.former_incident.map(|id| (INCIDENT, id.to_string().into()));
-    texts(&alert.labels).chain(fleet).chain(id).collect()
 }
 
 /// The JSON of a request.
@@ -55,7 +52,7 @@ pub(crate) fn body(
     let (labels, summary) =
         (watchdog_labels(fleet), "This fires for as long as safezone can page. Be paged when it stops.");
     let watchdog = Posted {
-        labels: texts(&labels).collect(),
+        labels,
         annotations: [("summary", summary.into())].into(),
         starts_at: timestamp(now_ms),
         ends_at: timestamp(now_ms + WATCHDOG_LIFETIME_MS),
@@ -64,7 +61,7 @@ pub(crate) fn body(
     let alerts = alerts.iter().map(|alert| {
         let (dashboard, mirrors) = links.dashboards(alert);
         Posted {
-            labels: labels_of(alert),
+            labels: alert.labels_in_alertmanager(),
             annotations: annotations(alert, storms, links, (dashboard.clone(), mirrors)),
             // It may have been dated by a clock that was ahead. Alertmanager would hold it open until that time.
             starts_at: timestamp(alert.starts_at_unix_ms.min(now_ms)),
@@ -73,13 +70,10 @@ pub(crate) fn body(
         }
     });
     let restated = forgotten.iter().map(|held| Posted {
-        labels: texts(&held.labels).collect(),
+        labels: held.labels.clone(),
         annotations: texts(&held.annotations).collect(),
-        starts_at: if held.ends_before_its_start(now_ms) {
-            timestamp(now_ms)
-        } else {
-            held.starts_at.clone()
-        },
+        // A clock that was ahead may have given it a later start.
+        starts_at: if held.started_ms() > now_ms { timestamp(now_ms) } else { held.starts_at.clone() },
         ends_at: timestamp(held.end_ms(now_ms)),
         generator_url: held.generator_url.clone(),
     });
@@ -95,7 +89,7 @@ pub(super) fn standby_body(stands_by: bool, links: &Links, fleet: &str, now_ms: 
     let summary =
         "Another replica of Alertmanager notifies for this fleet, and this one takes over if that fails.";
     let alert = Posted {
-        labels: [("alertname", STANDBY.into()), (FLEET, fleet.into())].into(),
+        labels: Labels::from_iter([("alertname", STANDBY), (FLEET, fleet)]),
         annotations: [("summary", summary.into())].into(),
         starts_at: timestamp(START_MS),
         ends_at: timestamp(if stands_by { now_ms + ALERT_LIFETIME_MS } else { START_MS }),
@@ -122,10 +116,15 @@ fn annotations<'a>(
         ("incomplete", evidence.incomplete.as_ref()),
         ("status", evidence.status.as_ref()),
         ("where", evidence.filter.as_ref()),
+        (FLEET_ID, alert.fleet_id.as_ref()),
+        (KEY, alert.key.as_ref()),
         ("blame", evidence.blame.as_ref()),
     ];
     let facts = [
         ("epoch", Some(evidence.epoch.to_string())),
+        (GENERATION, Some(alert.generation.to_string())),
+        ("incidents", alert.covers.map(|it| it.count.to_string())),
+        ("current_incident", alert.former_incident.and(alert.incident_id()).map(|id| id.to_string())),
         ("value", evidence.value.map(|value| value.to_string())),
         ("records", counts.map(|counts| counts.records.to_string())),
         ("failures", counts.and_then(|counts| counts.failures).map(|failures| failures.to_string())),
@@ -143,8 +142,7 @@ fn annotations<'a>(
     ];
     let words = words.into_iter().filter_map(|(name, text)| Some((name, text?.into())));
     let facts = facts.into_iter().filter_map(|(name, text)| Some((name, text?.into())));
-    let own_id = alert.former_incident.and(alert.incident_id()).map(|id| (OWN_ID, id.to_string().into()));
-    words.chain(facts).chain(texts(&alert.annotations)).chain(own_id).collect()
+    words.chain(facts).chain(texts(&alert.annotations)).collect()
 }
 
 fn list<T>(items: &[T], show: impl Fn(&T) -> String) -> Option<String> {

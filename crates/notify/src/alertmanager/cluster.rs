@@ -133,7 +133,7 @@ impl<S: Source> Informer<'_, S> {
     /// Decides whether this replica is to notify, and tells it so.
     ///
     /// The feed learns at once that it is silent. That it is no longer must come in one step with
-    /// [`note_restart`](crate::paging::Feed::note_restart), or it would vouch for pages that it has never notified of.
+    /// its `note_restart`, or it would vouch for pages that it has never notified of.
     pub(super) async fn take_role(
         &self,
         status: &Status,

@@ -56,7 +56,7 @@ impl<S: Source> Informer<'_, S> {
                 let is_silent = role != Role::Notifies;
                 self.with_replica(|replica| replica.duty.is_silent = is_silent);
                 if last_start.is_some_and(|last| last != started) || (was_silent && !is_silent) {
-                    self.session.quietly(|paging| paging.feed().note_restart(self.nth, self.now_ms()));
+                    self.session.quietly(|paging| paging.feed().note_restart(self.nth));
                     mending = Mending::SendingWhatFires(now().unix_ms);
                 } else if last_start.is_none() && note.is_none_or(|it| it.started != started) {
                     mending = Mending::SendingWhatFires(unix_ms(started));
@@ -83,7 +83,7 @@ impl<S: Source> Informer<'_, S> {
                 Mending::Holding(lost, Instant::now())
             }
             Mending::Holding(lost, since) if since.elapsed() >= HOLD => {
-                let has_any = self.with_replica(|replica| replica.repeat_resolutions(0, lost));
+                let has_any = self.session.quietly(|paging| paging.repeat_resolutions(self.nth, lost));
                 if has_any { Mending::SendingResolutions } else { Mending::Done }
             }
             Mending::SendingResolutions if self.with_replica(|it| it.has_all_resolutions()) => Mending::Done,

@@ -1,246 +1,169 @@
-//! The alerts, and the pages that their firing and resolving makes.
+//! Every page that is open or that some receiver still needs, and who the receivers are.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use safezone_protocol::{Epoch, Incident};
+use safezone_protocol::store::{Rules, Stored};
+use safezone_protocol::{Epoch, Group};
+use safezone_rules::{Rule, RuleSet};
+use serde::{Deserialize, Serialize};
 
-use super::Bounds;
-use super::absent::Absent;
-use super::adoption::{Adoptions, Former};
-use super::alerts::Alerts;
-use super::feed::Feed;
-use super::log::{Entry, Log};
-use super::outbox::{Origin, Outbox, Page};
-use super::resolved::Resolved;
-use crate::labels::INCIDENT;
-use crate::{Alert, Evidence};
+use super::page::{Class, End, FIRST_TICKET, Id, Ids, Page, Subject, Text, Why};
+use super::shelf::{Account, Event, Shelf};
+use crate::{Alert, Kind, labels};
 
-#[derive(Clone, Debug, Default)]
+/// Alertmanager's replicas tell each other what they have notified, so they count as one receiver.
+pub(super) const ALERTMANAGER: &str = "alertmanager";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Receiver {
+    /// Since when the leaders' flags have not named it. Meanwhile it is owed only the ends of what it may hold open.
+    pub absent_since_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
 pub(super) struct Book {
-    /// The last change that has been taken in.
+    /// The store when it was last read.
+    pub stored: Stored,
+    /// Each of its rules' index, by name.
+    pub indexes: HashMap<String, usize>,
+    /// Every change up to this one has been taken in.
     pub epoch: Epoch,
-    /// The name that new alerts are given.
+    /// The fleet's name, which new pages are given.
     pub fleet: Option<String>,
-    pub alerts: Alerts,
-    pub resolved: Resolved,
-    /// The last number that a page or an entry of the log was given.
-    pub last_page: u64,
-    /// By receiver.
-    pub outboxes: BTreeMap<String, Outbox>,
-    pub absent: Absent,
-    pub feed: Feed,
-    pub adoptions: Adoptions,
-    /// For each id in Alertmanager that a page has adopted, the last incident to have done so.
-    pub adopted: HashMap<Epoch, Epoch>,
-    /// The incidents that have ended under an adopted id.
-    pub ended_as_another: HashSet<Epoch>,
-    /// See [`Self::resolutions_told_ms`].
-    pub resolutions_told_ms: u64,
-    pub log: Log,
-    pub bounds: Bounds,
-    /// Whether it is replaying changes whose pages the receivers may have had. None of those may be given up as unheard of.
-    pub is_replaying: bool,
-    /// How the change that is being taken in came about.
-    pub origin: Origin,
+    /// By rule.
+    pub shelves: BTreeMap<String, Shelf>,
+    pub receivers: BTreeMap<String, Receiver>,
+    /// How many of a rule's finished incidents may wait for a receiver.
+    pub waiting_max: usize,
+    /// How many tickets and summaries have been numbered.
+    pub tickets: u64,
+    /// Whether the cells, and the pages that are saved whole, have changed since they were last saved.
+    pub has_new_cells: bool,
+    pub has_new_writing: bool,
+}
+
+impl Default for Book {
+    fn default() -> Self {
+        let set = Arc::new(RuleSet::parse("").expect("a file may have no rules"));
+        Self {
+            stored: Stored::new(Rules { version: 0, set }, Arc::default()),
+            indexes: HashMap::new(),
+            epoch: Epoch(0),
+            fleet: None,
+            shelves: BTreeMap::new(),
+            receivers: BTreeMap::new(),
+            waiting_max: 50_000,
+            tickets: 0,
+            has_new_cells: false,
+            has_new_writing: false,
+        }
+    }
 }
 
 impl Book {
-    /// Takes in a checkpoint's alerts, and the finished incidents that Alertmanager was still to be shown as firing.
-    pub fn load(&mut self, mut alerts: Vec<Arc<Alert>>, unshown: Vec<[Arc<Alert>; 2]>) {
-        let ids = HashSet::<_>::from_iter(unshown.iter().filter_map(|[firing, _]| firing.incident_id()));
-        alerts.retain(|alert| alert.incident_id().is_none_or(|id| !ids.contains(&id)));
-        // A ticket that has resolved must not hide a later one with the same labels.
-        alerts.sort_by_key(|alert| (alert.is_firing(), alert.ends_at_unix_ms));
-        unshown.into_iter().flatten().chain(alerts).for_each(|alert| _ = self.record(&alert));
+    pub fn rule(&self, name: &str) -> Option<&Rule> {
+        self.indexes.get(name).map(|nth| &self.stored.rules.set.rules()[*nth])
     }
 
-    /// Takes in the book of the crowded rules, which was restored from the same notes.
-    pub fn absorb(&mut self, other: Self) {
-        self.alerts.absorb(other.alerts);
-        self.absent.absorb(other.absent);
-        self.feed.absorb(other.feed);
-        self.adoptions.absorb(other.adoptions);
-        self.adopted.extend(other.adopted);
-        self.ended_as_another.extend(other.ended_as_another);
-        self.resolved.absorb(other.resolved);
-        self.last_page = self.last_page.max(other.last_page);
-        for (receiver, outbox) in other.outboxes {
-            self.outboxes.entry(receiver).or_default().absorb(outbox);
+    /// The pages of incidents with lower ids are from before the store was last restored.
+    pub fn generation(&self) -> Epoch {
+        self.stored.generation().began
+    }
+
+    pub fn shelf(&mut self, rule: &str) -> &mut Shelf {
+        if !self.shelves.contains_key(rule) {
+            self.shelves.insert(rule.to_owned(), Shelf::default());
         }
-        self.log.absorb(other.log);
+        self.shelves.get_mut(rule).expect("it has just been made")
     }
 
-    pub fn advance_to(&mut self, epoch: Epoch) {
-        if epoch.term() > self.epoch.term() {
-            // On an old disk, pages still wait that were delivered long ago, and followed by later epochs.
-            self.outboxes.values_mut().for_each(|outbox| outbox.raise_to(epoch));
-        }
-        self.epoch = epoch;
+    /// A receiver's account of a rule, to be changed.
+    pub fn account(&mut self, rule: &str, receiver: &str) -> &mut Account {
+        self.has_new_cells = true;
+        self.shelf(rule).accounts.entry(receiver.to_owned()).or_default()
     }
 
-    /// Records an alert, and makes no page of it.
-    pub fn update(&mut self, alert: Arc<Alert>) {
-        self.record(&alert);
-        self.last_page += 1;
-        self.log.push(self.last_page, Entry::Alert(alert), &self.bounds);
-    }
-
-    pub fn resolve(&mut self, alert: &Alert, now_ms: u64, evidence: Evidence) {
-        self.announce(Arc::new(alert.resolved(now_ms, evidence)));
-    }
-
-    /// Resolves the page of an incident that the store has lost. But for its id, that was `like` this one.
-    pub fn resolve_lost(&mut self, incident: Incident, mut like: Alert, now_ms: u64, words: &str) {
-        like.labels = like.labels.with(INCIDENT, Some(&incident.id.to_string()));
-        let page = Alert { incident: Some(incident), starts_at_unix_ms: incident.started_at_unix_ms, ..like };
-        self.resolve(&page, now_ms, Evidence { epoch: self.epoch, ..Evidence::in_words(words.to_owned()) });
-    }
-
-    /// Records an alert, and makes a page of it for each receiver.
-    pub fn announce(&mut self, alert: Arc<Alert>) {
-        let page = Page { was_closed: !self.record(&alert), origin: self.origin, ..self.page(alert) };
-        self.log.push(page.number, Entry::Page(page.clone()), &self.bounds);
-        self.post(&page, !self.is_replaying);
-    }
-
-    /// Records the alert of a page that an earlier leader made, and puts the page in each outbox.
-    pub fn file(&mut self, page: &Page) {
-        self.post(page, false);
-        self.record(&page.alert);
-    }
-
-    fn post(&mut self, page: &Page, may_shed: bool) {
-        let bounds = may_shed.then_some(&self.bounds);
-        for outbox in self.outboxes.values_mut() {
-            let (rule, given_up) = (page.alert.rule(), outbox.push(page.clone(), bounds));
-            if !given_up.is_empty() && self.log.hold(rule, page.number, given_up) {
-                tracing::warn!(rule, "a webhook is far behind, so pages that are out of date were dropped");
-            }
-        }
-    }
-
-    /// True if the alert was firing before.
-    pub fn record(&mut self, alert: &Arc<Alert>) -> bool {
-        let was_firing = self.alerts.set(alert);
-        if let Some((former, own)) = alert.former_incident.zip(alert.incident_id()) {
-            self.adopted.entry(former).and_modify(|last| *last = own.max(*last)).or_insert(own);
-            self.ended_as_another.extend((!alert.is_firing()).then_some(own));
-        }
-        self.feed.push(alert, was_firing, &self.bounds);
-        let crowded_out = self.resolved.note(alert, was_firing, self.bounds.resolved);
-        crowded_out.into_iter().for_each(|alert| self.feed.forget(&alert));
-        was_firing
-    }
-
-    /// The next request to a replica of Alertmanager, if one is due. A page adopts an id before it is first taken.
-    pub fn next_request(&mut self, replica: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
-        let mut request = self.feed.next(replica, now_ms)?;
-        for page in request.iter_mut().filter(|page| page.former_incident.is_none()) {
-            let is_open =
-                || self.alerts.open_for(page.rule(), &page.group).iter().any(|it| Arc::ptr_eq(it, page));
-            let may_adopt = self.adoptions.are_possible() && self.feed.is_unheard(page) && is_open();
-            let id = match may_adopt.then(|| self.adoptions.take_former(page)).flatten() {
-                None => continue,
-                Some(Former::Stored(id)) => id,
-                Some(Former::Lost(incident)) => {
-                    let words = "A new incident takes the place of this one";
-                    self.resolve_lost(incident, Alert::clone(page), page.starts_at_unix_ms, words);
-                    incident.id
-                }
-            };
-            Arc::make_mut(page).former_incident = Some(id);
-            self.update(page.clone());
-        }
-        // The resolution of a replaced page would close the one that has adopted its id.
-        let is_needless = |it: &mut Arc<Alert>| {
-            it.id_in_alertmanager().and_then(|id| self.adopted.get(&id).copied()) > it.incident_id()
-                || (self.feed.is_unheard(it) && self.adoptions.was_shown_as_another(it))
-        };
-        Vec::from_iter(request.extract_if(.., is_needless))
+    /// The receivers that the leader's flags name.
+    pub fn present(&self) -> Vec<String> {
+        self.receivers
             .iter()
-            .for_each(|replaced| self.feed.pass_over(now_ms, replaced));
-        Some(request)
+            .filter(|(_, it)| it.absent_since_ms.is_none())
+            .map(|(name, _)| name.clone())
+            .collect()
     }
 
-    pub fn forget_lapsed(&mut self, now_ms: u64) {
-        self.absent.forget_old(now_ms);
-        if self.feed.has_all_resolutions() {
-            self.resolutions_told_ms = now_ms;
-            self.resolved.take_lapsed(now_ms).iter().for_each(|alert| self.feed.forget(alert));
+    /// Opens a ticket or a summary at these receivers.
+    pub fn write(&mut self, alert: Alert, subject: Subject, receivers: &[String]) -> Id {
+        let mut alert = Alert { fleet: self.fleet.clone(), generation: self.generation(), ..alert };
+        alert.evidence.epoch = self.epoch;
+        let (id, rule) = (FIRST_TICKET + self.tickets, alert.rule().to_owned());
+        (self.tickets, self.has_new_writing) = (self.tickets + 1, true);
+        // Alertmanager knows this one and the earlier ones by the same labels, so their resolutions would close it.
+        let shelf = self.shelf(&rule);
+        let earlier = Ids::from_iter(shelf.of(subject));
+        shelf.accounts.get_mut(ALERTMANAGER).into_iter().for_each(|account| account.forget(&earlier));
+        shelf.add(id, Page::written(Arc::new(alert), Group::default(), subject));
+        receivers.iter().for_each(|receiver| self.account(&rule, receiver).owe(&Ids::from([id])));
+        id
+    }
+
+    /// Changes what an open ticket or summary says, which notifies nobody.
+    pub fn rewrite(&mut self, rule: &str, id: Id, change: impl FnOnce(&mut Alert)) {
+        let shelf = self.shelf(rule);
+        if let Some(Page { text: Text::Written(alert, _), .. }) = shelf.get_mut(id) {
+            change(Arc::make_mut(alert));
+            shelf.reworded.insert(id);
+            self.has_new_writing = true;
         }
     }
 
-    /// When Alertmanager was last known to have every resolution.
-    pub fn resolutions_told_ms(&self, now_ms: u64) -> u64 {
-        if self.feed.has_all_resolutions() { now_ms } else { self.resolutions_told_ms }
+    pub fn end(&mut self, rule: &str, id: Id, end: End) {
+        self.has_new_cells = true;
+        self.has_new_writing |= self.shelf(rule).written.contains(id);
+        self.shelf(rule).end(id, end);
     }
 
-    pub fn set_receivers<'a>(&mut self, receivers: impl IntoIterator<Item = &'a str>) {
-        let mut known = std::mem::take(&mut self.outboxes);
-        for receiver in receivers {
-            if let Some(outbox) = known.remove(receiver) {
-                self.outboxes.insert(receiver.to_owned(), outbox);
-            } else if !self.outboxes.contains_key(receiver) {
-                self.outboxes.insert(receiver.to_owned(), Outbox::default());
-                self.repeat_firing(receiver);
+    /// Ends a page that no change ends.
+    pub fn end_in_words(&mut self, rule: &str, id: Id, now_ms: u64, words: String) {
+        let class = if id < FIRST_TICKET { Class::Storm } else { Class::Ticket };
+        self.end(rule, id, End::in_words(self.epoch, class, now_ms, words));
+    }
+
+    pub fn written(&self, rule: &str, id: Id) -> Option<&Arc<Alert>> {
+        self.shelves.get(rule)?.get(id)?.as_written()
+    }
+
+    /// The open tickets and summaries.
+    pub fn open_tickets(&self) -> impl Iterator<Item = (Id, &Arc<Alert>)> {
+        self.shelves.values().flat_map(|shelf| {
+            let ids = (&shelf.written & &shelf.open).into_iter().filter(|id| *id >= FIRST_TICKET);
+            ids.filter_map(|id| Some((id, shelf.get(id)?.as_written()?)))
+        })
+    }
+
+    /// What a receiver is told of an event.
+    pub fn alert(&self, rule: &str, Event { id, is_end }: Event) -> Option<Alert> {
+        let shelf = self.shelves.get(rule)?;
+        let page = shelf.get(id)?;
+        let mut alert = page.firing(rule, id, &self.stored);
+        alert.fleet_id = Some(self.stored.generation().fleet.to_string());
+        if alert.kind == Kind::Crossing {
+            alert.explanation = shelf.explanations.get(&id).cloned().or(alert.explanation);
+            // It keeps the words of a rule or a row that has been removed.
+            let last = page.last_finding().map(|it| &it.basis);
+            if let Some(rule) = self.rule(rule).or_else(|| last?.rule()) {
+                let has_row = !labels::row_of(&self.stored.tables, rule, &page.group()).is_empty();
+                let earlier = last.filter(|_| !has_row).map(|it| &it.tables);
+                alert = alert.worded_by(rule, earlier.unwrap_or(&self.stored.tables));
             }
         }
-    }
-
-    /// Stops keeping pages for the receivers that are not `named`, and remembers what each may hold open.
-    pub fn dismiss_receivers(&mut self, now_ms: u64, named: impl Fn(&str) -> bool) {
-        for (receiver, outbox) in self.outboxes.extract_if(.., |receiver, _| !named(receiver)) {
-            let waiting = outbox.pages();
-            if !waiting.is_empty() {
-                tracing::warn!(
-                    pages = waiting.len(),
-                    "pages were dropped that waited for a webhook which no --webhook names now"
-                );
-            }
-            let ended = waiting.into_iter().map(|page| page.alert).filter(|alert| !alert.is_firing());
-            self.absent.note(receiver, now_ms, ended.chain(self.alerts.all().cloned()));
+        let Some(end) = page.end.as_deref().filter(|_| is_end) else { return Some(alert) };
+        let mut evidence = end.evidence(&self.stored);
+        if matches!(end.why, Why::Told(_)) && evidence.summary.is_empty() {
+            evidence.summary = format!("This is over: {}", alert.evidence.summary);
         }
-    }
-
-    /// Gives a receiver that is back the end of each alert that it may hold open, and that no longer fires.
-    pub fn welcome_back(&mut self, receiver: &str, now_ms: u64) {
-        for alert in self.absent.take(receiver) {
-            if self.alerts.fires(&alert) {
-                continue;
-            }
-            let over = Evidence {
-                epoch: self.epoch,
-                ..Evidence::in_words(format!("This is over: {}", alert.evidence.summary))
-            };
-            let page =
-                self.page(if alert.is_firing() { Arc::new(alert.resolved(now_ms, over)) } else { alert });
-            self.outboxes.entry(receiver.to_owned()).or_default().push(page, None);
-        }
-    }
-
-    /// Gives a receiver a page of each alert that fires, worst first, unless it has one waiting.
-    pub fn repeat_firing(&mut self, receiver: &str) {
-        let Some(mut outbox) = self.outboxes.remove(receiver) else { return };
-        let waiting = outbox.pages();
-        let last: HashMap<_, _> = waiting.iter().map(|it| (&it.alert.labels, it.alert.is_firing())).collect();
-        let mut firing = Vec::from_iter(
-            self.alerts
-                .all()
-                .filter(|it| !it.may_have_ended() && last.get(&it.labels) != Some(&true))
-                .cloned(),
-        );
-        firing.sort_by_key(|alert| Reverse(alert.damage()));
-        for alert in firing {
-            let origin = Origin::among(self.alerts.open_count(alert.rule()), &self.bounds);
-            outbox.push(Page { origin, ..self.page(alert) }, None);
-        }
-        self.outboxes.insert(receiver.to_owned(), outbox);
-    }
-
-    fn page(&mut self, alert: Arc<Alert>) -> Page {
-        self.last_page += 1;
-        Page { number: self.last_page, epoch: self.epoch, alert, was_closed: false, origin: Origin::Few }
+        Some(alert.resolved(end.at_ms(), evidence))
     }
 }

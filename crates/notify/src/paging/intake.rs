@@ -1,225 +1,245 @@
-//! The changes that have been read from the store and not yet taken in.
+//! Makes one page of each stored incident, at every replica.
 //!
-//! Making pages of a flood's changes takes seconds. So a rule that has many gets a queue, which is worked off a slice at
-//! a time. Any other rule's changes go past it, and so does a new incident of its own that is no part of a storm.
+//! Whether an incident begins, goes on or ends is decided before its change is stored. So replicas that read the same
+//! changes have the same pages, and a new leader needs only to learn which of them each receiver has acknowledged.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
-use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, Weak};
 
-use safezone_protocol::{Change, Epoch};
+use safezone_protocol::store::OfGroup;
+use safezone_protocol::{AlertId, Epoch, Incident};
 use safezone_rules::Rule;
+use safezone_store::Published;
+use safezone_store::record::Stamp;
 
-use super::Bounds;
-use super::outbox::Origin;
-use super::sieve::Sieve;
-use crate::labels::values_of;
+use super::book::Book;
+use super::page::{Basis, Class, End, FIRST_TICKET, Finding, Id, Ids, Page, Rank, Text, Why};
+use crate::labels::Style;
 use crate::{Counts, News};
 
-/// The queues together get this part of a slice at each step. A page takes about ten steps to leave.
-const QUEUED_PARTS: usize = 4;
-
-/// The most [newcomers](super::crowded) at one takeover.
-const NEWCOMERS_MAX: usize = 400;
-
-#[derive(Clone, Debug)]
-pub(super) struct Queued {
-    pub change: Arc<Change>,
-    /// The epoch after which a new leader would have to read again to get this change and all that follow it here.
-    /// Openings are not in the order of their epochs, so some may be taken in twice, which makes no second page.
-    after: Epoch,
-    /// The last epoch of those that it was ranked among.
-    pub through: Epoch,
-    pub origin: Origin,
-}
-
-impl Queued {
-    /// These changes in order, but for the incidents that open together, of which the worst come first.
-    pub fn ranked<'a, 'b>(
-        changes: impl Iterator<Item = &'a Arc<Change>>,
-        rule: impl Fn(&str) -> Option<&'b Rule>,
-        bounds: &Bounds,
-    ) -> Vec<Self> {
-        let (mut changes, mut ranked) = (Vec::from_iter(changes), Vec::new());
-        for round in changes.chunk_by_mut(|one, next| are_of_one_round(one, next)) {
-            // A commit can have a storm's findings, restatements and recoveries beside a new incident.
-            let kind = |it: &Change| (opens(it), it.status.decision().map(|found| found.cut.tick));
-            let (rule, mut alike) = (rule(&round[0].rule), BTreeMap::<_, Vec<u64>>::new());
-            let sizes: HashMap<_, _> =
-                round.iter().map(|it| (it.epoch, rule.map_or(0, |rule| size(rule, it)))).collect();
-            round.iter().for_each(|it| alike.entry(kind(it)).or_default().push(sizes[&it.epoch]));
-            alike.values_mut().for_each(|sizes| sizes.sort_unstable_by_key(|size| Reverse(*size)));
-            // A group that stands out, as a customer does among made-up keys, is no part of their storm.
-            let peers = |change: &Change| {
-                let half = sizes[&change.epoch].div_ceil(2);
-                alike[&kind(change)].partition_point(|size| *size >= half)
-            };
-            for run in round.chunk_by_mut(|one, next| opens(one) && opens(next)) {
-                let (after, through) = (Epoch(run[0].epoch.0 - 1), run[run.len() - 1].epoch);
-                if run.len() > 1 {
-                    // One incident can replace another of its group in the same commit, and those stay in order.
-                    let damage: HashMap<_, _> = run.iter().map(|&it| (&it.group, sizes[&it.epoch])).collect();
-                    run.sort_by_cached_key(|change| Reverse(damage[&change.group]));
-                }
-                ranked.extend(run.iter().map(|&change| Self {
-                    change: change.clone(),
-                    after,
-                    through,
-                    origin: Origin::among(peers(change), bounds),
-                }));
-            }
-        }
-        ranked
-    }
-}
-
-/// The damage of an incident that opens, and else the group's records.
-fn size(rule: &Rule, change: &Change) -> u64 {
-    if opens(change) {
-        return Counts::damage_of(rule, change);
-    }
-    change.status.decision().and_then(|found| Counts::of(rule, found)).map_or(0, |counts| counts.records)
-}
-
-fn are_of_one_round(one: &Change, other: &Change) -> bool {
-    (&one.rule, one.at_unix_ms) == (&other.rule, other.at_unix_ms)
-}
-
-fn is_noted(noted: &[Sieve; 2], change: &Change) -> bool {
-    noted.iter().any(|it| it.may_have(&change.rule, &values_of(&change.group)))
-}
-
-fn opens(change: &Change) -> bool {
-    change.incident.is_some_and(|incident| incident.id == change.epoch)
-}
-
-#[derive(Clone, Debug, Default)]
-struct Queue {
-    changes: VecDeque<Queued>,
-    /// A hash of each group that has had a change here.
-    groups: HashSet<u64>,
-}
-
-impl Queue {
-    /// True unless its group may have had one here already.
-    fn is_first_of_its_group(&mut self, change: &Change) -> bool {
-        self.groups.insert(self.groups.hasher().hash_one(&change.group))
-    }
-
-    fn push(&mut self, queued: Queued) {
-        self.is_first_of_its_group(&queued.change);
-        self.changes.push_back(queued);
-    }
-}
+/// How often it looks whether the pages of earlier generations may end. That can come about with no change.
+const OLDER_PAGES_MS: u64 = 1000;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Intake {
-    queues: BTreeMap<String, Queue>,
-    /// The queues of the rules that are still [being taken over](super::crowded), and the epoch as of which they are.
-    paused: BTreeMap<String, (Epoch, Queue)>,
-    /// While newcomers may go past those, the groups that the notes have, and how many more may.
-    newcomers: Option<([Sieve; 2], usize)>,
-    /// Newcomers from before the pause, which are taken in next.
-    admitted: Vec<Queued>,
+    /// The last change that has been read, and those that have yet to be taken in.
+    pub read: Epoch,
+    backlog: VecDeque<Published>,
+    bases: Vec<Weak<Basis>>,
+    /// By rule, its last own change that had a cut.
+    pub judged: HashMap<String, Epoch>,
+    /// By rule, the open pages that are to be compared with the store, since an edit or a takeover can end an incident with no change.
+    unchecked: BTreeMap<String, Range<Id>>,
+    /// The stored states may lag behind the changes after this one.
+    checked_through: Epoch,
+    older_pages_due_ms: u64,
 }
 
 impl Intake {
-    /// The changes to take in now: some that were queued, and up to `slice` of the fresh ones of each rule and origin.
-    pub fn next(&mut self, fresh: Vec<Queued>, slice: usize) -> Vec<Queued> {
-        let mut now = std::mem::take(&mut self.admitted);
-        let share = (slice / QUEUED_PARTS / self.queues.len().max(1)).max(1);
-        for Queue { changes, .. } in self.queues.values_mut() {
-            now.extend(changes.drain(..changes.len().min(share)));
+    pub fn is_behind(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.is_behind() || !self.unchecked.is_empty()
+    }
+
+    /// The records that the pages are made from.
+    pub fn records(&mut self) -> Vec<Stamp> {
+        self.bases.retain(|basis| basis.strong_count() > 0);
+        let waiting = self.backlog.iter().map(Published::stamp);
+        let mut stamps =
+            Vec::from_iter(self.bases.iter().filter_map(|it| Some(it.upgrade()?.stamp)).chain(waiting));
+        stamps.dedup();
+        stamps
+    }
+
+    pub fn read(&mut self, book: &mut Book, News { stored, changes, has_gap }: News) {
+        let has_new_rules = !Arc::ptr_eq(&book.stored.rules.set, &stored.rules.set);
+        let is_edited = has_new_rules || book.stored.fleet.version != stored.fleet.version;
+        if is_edited || has_gap || book.stored.term != stored.term {
+            self.check_all(book, self.read.max(Epoch::start_of(stored.term)));
         }
-        self.queues.retain(|_, queue| !queue.changes.is_empty());
-        let mut taken = HashMap::<_, usize>::new();
-        for queued in fresh {
-            let Queued { change, origin, .. } = &queued;
-            let taken = taken.entry((change.rule.clone(), *origin)).or_default();
-            let goes_past = |queue: &mut Queue| {
-                *origin == Origin::Few && opens(change) && queue.is_first_of_its_group(change)
-            };
-            if let Some((_, queue)) = self.paused.get_mut(&change.rule) {
-                if let Some((noted, room @ 1..)) = &mut self.newcomers
-                    && goes_past(queue)
-                    && !is_noted(noted, change)
+        if has_new_rules {
+            for rule in stored.rules.set.rules() {
+                if book.rule(&rule.name).is_some_and(|old| old.annotations != rule.annotations)
+                    && let Some(shelf) = book.shelves.get_mut(&rule.name)
                 {
-                    *room -= 1;
-                    now.push(queued);
-                } else {
-                    queue.push(queued);
+                    shelf.reworded |= &shelf.open;
                 }
-            } else if *taken < slice && self.queues.get_mut(&change.rule).is_none_or(goes_past) {
-                *taken += 1;
-                now.push(queued);
+            }
+            book.indexes = stored.rules.set.rules().iter().map(|rule| rule.name.clone()).zip(0..).collect();
+            self.judged.retain(|name, _| book.indexes.contains_key(name));
+        }
+        book.stored = stored;
+        let read = self.read;
+        self.backlog.extend(changes.into_iter().filter(|change| change.epoch() > read));
+        self.read = self.backlog.back().map_or(read, Published::epoch);
+    }
+
+    /// Has every open page compared with the store, unless it has changed since `epoch`.
+    pub fn check_all(&mut self, book: &Book, epoch: Epoch) {
+        self.checked_through = self.checked_through.max(epoch);
+        self.unchecked.extend(book.shelves.keys().map(|rule| (rule.clone(), 0..FIRST_TICKET)));
+    }
+
+    /// Takes in at most a `slice` of the changes, or else checks as many pages.
+    pub fn work(&mut self, book: &mut Book, now_ms: u64, slice: usize) {
+        let changes = Vec::from_iter(self.backlog.drain(..slice.min(self.backlog.len())));
+        let receivers = book.present();
+        for run in changes.chunk_by(are_of_one_run) {
+            self.take_run(book, run, &receivers);
+        }
+        if self.is_behind() {
+            return;
+        }
+        book.epoch = book.epoch.max(Epoch::start_of(book.stored.term));
+        if now_ms.abs_diff(self.older_pages_due_ms) >= OLDER_PAGES_MS {
+            self.older_pages_due_ms = now_ms;
+            let began = book.generation().0;
+            for (rule, _) in book.shelves.iter().filter(|(_, it)| it.open.min().is_some_and(|id| id < began))
+            {
+                self.unchecked.entry(rule.clone()).or_insert(0..began);
+            }
+        }
+        let share = (slice / self.unchecked.len().max(1)).max(1);
+        self.unchecked.retain(|rule, ids| check(book, now_ms, rule, ids, share, self.checked_through));
+    }
+
+    fn take_run(&mut self, book: &mut Book, run: &[Published], receivers: &[String]) {
+        let (first, name) = (run[0].like(), run[0].rule());
+        let last = run[run.len() - 1].epoch();
+        book.epoch = book.epoch.max(last);
+        if first.group.is_empty() && first.status.decision().is_some() {
+            self.judged.insert(name.to_owned(), last);
+        }
+        if !book.shelves.contains_key(name) && run.iter().all(|it| it.incident().is_none()) {
+            return;
+        }
+        let names = || first.group.labels().map(|(name, _)| name);
+        let nth = book.indexes.get(name).copied();
+        let nth = nth.filter(|nth| names().eq(&book.stored.rules.set.rules()[*nth].by_names));
+        let mut style =
+            nth.map_or_else(|| Style::plain(names()), |nth| Style::of(&book.stored.rules.set.rules()[nth]));
+        style.fleet.clone_from(&book.fleet);
+        style.generation = Some(book.generation()).filter(|began| last >= *began).unwrap_or_default();
+        let (rules, tables) = (book.stored.rules.set.clone(), book.stored.tables.clone());
+        let basis = Arc::new(Basis { stamp: run[0].stamp(), rules, nth, tables, style: style.into() });
+        self.bases.push(Arc::downgrade(&basis));
+        let mut opened = Ids::new();
+        for change in run {
+            opened.extend(take(book, name, &Finding { change: change.clone(), basis: basis.clone() }));
+        }
+        if opened.is_empty() {
+            return;
+        }
+        book.has_new_cells = true;
+        receivers.iter().for_each(|receiver| book.account(name, receiver).owe(&opened));
+        if nth.is_none() || run[0].epoch() <= self.checked_through {
+            self.unchecked.insert(name.to_owned(), 0..FIRST_TICKET);
+        }
+    }
+}
+
+fn are_of_one_run(one: &Published, next: &Published) -> bool {
+    let names = |it| Published::like(it).group.labels().map(|(name, _)| name);
+    std::ptr::eq(one.like(), next.like())
+        || ((one.stamp(), one.rule()) == (next.stamp(), next.rule()) && names(one).eq(names(next)))
+}
+
+/// Takes in one change. Gives the id of any page that it opens.
+fn take(book: &mut Book, rule: &str, finding: &Finding) -> Option<Id> {
+    let (change, began) = (&finding.change, book.generation());
+    let (epoch, incident, found) = (change.epoch(), change.incident(), change.like().status.decision());
+    let live = incident.filter(|it| it.is_live());
+    let mut goes_on = false;
+    for id in Vec::from_iter(book.shelf(rule).open_of(change.digest())) {
+        let shelf = book.shelf(rule);
+        let Some(page) = shelf.get_mut(id) else { continue };
+        let is_its = |it: Incident| it.id.0 == id || (page.has_no_incident() && it.id != epoch);
+        if live.is_some_and(is_its) {
+            if found.is_some_and(|it| it.across) {
+                (page.found, page.later) = (Some(finding.clone()), None);
             } else {
-                self.queues.entry(change.rule.clone()).or_default().push(queued);
+                page.later = Some(Box::new(finding.clone()));
             }
+            shelf.reworded.insert(id);
+            goes_on = true;
+        } else if live.is_some() {
+            book.end(
+                rule,
+                id,
+                End { epoch, rank: Rank::new(Class::Ebb, change.like().at_unix_ms, 0), why: Why::Replaced },
+            );
+        // A change of a later generation knows nothing of this page's incident.
+        } else if (incident.is_some() || found.is_some()) && (id >= began.0 || epoch < began) {
+            let (at_ms, weight) = (change.like().at_unix_ms, weigh(book, finding, |counts| counts.records).0);
+            let class = if book.shelf(rule).worst[1].admits(at_ms, weight) { Class::Few } else { Class::Ebb };
+            book.end(
+                rule,
+                id,
+                End { epoch, rank: Rank::new(class, at_ms, weight), why: Why::Found(finding.clone()) },
+            );
         }
-        now
     }
+    let Incident { id, started_at_unix_ms, .. } = live.filter(|_| !goes_on)?;
+    let ((weight, row), style) = (weigh(book, finding, Counts::damage), &finding.basis.style);
+    let shelf = book.shelf(rule);
+    let class = if shelf.worst[0].admits(started_at_unix_ms, weight) { Class::Few } else { Class::Storm };
+    let page = Page {
+        subject: change.digest(),
+        since: epoch,
+        rank: Rank::new(class, started_at_unix_ms, weight),
+        text: Text::Styled(style.with_row(row)),
+        found: Some(finding.clone()),
+        later: None,
+        end: None,
+    };
+    shelf.add(id.0, page);
+    Some(id.0)
+}
 
-    pub fn pause(&mut self, rules: &BTreeSet<String>, epoch: Epoch) {
-        self.paused = rules.iter().map(|rule| (rule.clone(), (epoch, Queue::default()))).collect();
-    }
+/// What a storm's pages are ranked by, and the group's row. The keys of a table are real, and others may be made up, so those come first.
+fn weigh(book: &Book, finding: &Finding, size: impl Fn(&Counts) -> u64) -> (u64, BTreeMap<String, String>) {
+    const LISTED: u64 = 1 << 63;
+    let Some(rule) = finding.basis.rule() else { return Default::default() };
+    let row = book.stored.tables.cells_for(rule, finding.change.labels().map(|(_, value)| value));
+    let size = Counts::of_sums(rule, &finding.change.sums()).map_or(0, |counts| size(&counts));
+    (size.min(LISTED - 1) + if row.is_empty() { 0 } else { LISTED }, row)
+}
 
-    /// Lets new incidents go past the paused queues, unless their groups are `noted` or have had another change.
-    /// It takes the newest such out of the `news` since the checkpoint.
-    pub fn admit_newcomers(&mut self, noted: [Sieve; 2], news: &mut News, bounds: &Bounds) {
-        let News { changes, stored, .. } = news;
-        let mut repeated = HashSet::new();
-        for change in &*changes {
-            if self.paused.get_mut(&change.rule).is_some_and(|(_, it)| !it.is_first_of_its_group(change)) {
-                repeated.insert((&change.rule, &change.group));
-            }
-        }
-        let rounds = changes.chunk_by(|one, next| are_of_one_round(one, next)).rev();
-        let few = rounds.filter(|round| round.iter().filter(|it| opens(it)).nth(bounds.few).is_none());
-        let is_newcomer = |it: &&Arc<Change>| {
-            opens(it)
-                && self.is_paused(&it.rule)
-                && !repeated.contains(&(&it.rule, &it.group))
-                && !is_noted(&noted, it)
-                && stored.alerts.get(&it.alert()).is_some_and(|state| state.incident.is_some())
+/// Ends those of a rule's next open pages that the store shows to be over. False once none of these `ids` is left.
+fn check(book: &mut Book, now_ms: u64, name: &str, ids: &mut Range<Id>, most: usize, through: Epoch) -> bool {
+    let Some(shelf) = book.shelves.get(name) else { return false };
+    let open = shelf.open_incidents(ids.start);
+    let next = Vec::from_iter(
+        open.iter().take_while(|id| ids.contains(id)).take(most).filter_map(|id| Some((id, shelf.get(id)?))),
+    );
+    let subjects = Vec::from_iter(next.iter().map(|(_, page)| page.subject));
+    let (rule, began) = (book.rule(name), book.generation());
+    let mut over = Vec::new();
+    for (&(id, page), row) in next.iter().zip(book.stored.alerts.rows_of(name, &subjects)) {
+        let incident = row.and_then(|row| row.incident());
+        let alert = || AlertId { rule: name.to_owned(), group: page.group() };
+        let is_grouped_so = |rule: &Rule| page.group().labels().map(|(name, _)| name).eq(&rule.by_names);
+        let words = if id < began.0 {
+            let words = || format!("The store was restored, and {} does not fire", alert());
+            book.stored.may_end_older_page(&alert()).then(words)
+        } else if rule.is_none() {
+            Some(format!("{name} was removed"))
+        } else if incident.is_some_and(|it| it.id.0 == id || page.has_no_incident()) {
+            None
+        } else if !rule.is_some_and(is_grouped_so) {
+            Some(format!("{name} is now grouped by something else"))
+        } else {
+            let last = page.last_finding().map_or(page.since, |it| it.change.epoch());
+            (last <= through).then(|| format!("The incident of {} is over", alert()))
         };
-        let newest = Vec::from_iter(few.flatten().filter(is_newcomer));
-        // Incidents that have opened faster than they could be saved are a storm themselves.
-        let mut counts = HashMap::<_, usize>::new();
-        newest.iter().for_each(|change| *counts.entry(&change.rule).or_default() += 1);
-        let newest = newest.iter().filter(|it| counts[&it.rule] <= bounds.few).take(NEWCOMERS_MAX / 2);
-        let epochs = BTreeSet::from_iter(newest.map(|change| change.epoch));
-        let admitted = Vec::from_iter(changes.extract_if(.., |change| epochs.contains(&change.epoch)));
-        let ranked = Queued::ranked(admitted.iter(), |_| None, bounds);
-        (self.newcomers, self.admitted) = (Some((noted, NEWCOMERS_MAX - ranked.len())), ranked);
+        over.extend(words.map(|words| (id, words)));
     }
-
-    pub fn admit_no_newcomers(&mut self) {
-        self.newcomers = None;
-    }
-
-    pub fn is_paused(&self, rule: &str) -> bool {
-        self.paused.contains_key(rule)
-    }
-
-    pub fn resume(&mut self) {
-        self.admit_no_newcomers();
-        self.queues
-            .extend(std::mem::take(&mut self.paused).into_iter().map(|(rule, (_, queue))| (rule, queue)));
-    }
-
-    /// The rules whose queues are being worked off.
-    pub fn rules(&self) -> impl ExactSizeIterator<Item = &String> {
-        self.queues.keys()
-    }
-
-    pub fn paused_rules(&self) -> impl Iterator<Item = &String> {
-        self.paused.keys()
-    }
-
-    /// The epoch up to which all of a rule's changes have been taken in, if some are queued.
-    pub fn behind(&self, rule: &str) -> Option<Epoch> {
-        let queued = || Some(self.queues.get(rule)?.changes.front()?.after);
-        self.paused.get(rule).map(|(epoch, _)| *epoch).or_else(queued)
-    }
+    let has_more = next.len() == most;
+    ids.start = next.last().map_or(ids.end, |(id, _)| id + 1);
+    over.into_iter().for_each(|(id, words)| book.end_in_words(name, id, now_ms, words));
+    has_more
 }

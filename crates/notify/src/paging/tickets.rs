@@ -1,13 +1,18 @@
 //! The alerts that follow troubles: how long each cause has lasted, and which tickets are open.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
 
 use super::book::Book;
-use super::log::SavedWait;
+use super::page::{Id, subject_of};
 use crate::labels::subject_of_ticket;
 use crate::troubles::{Cause, HEARING_MS, Trouble, Troubles};
 use crate::{Alert, Evidence, Labels};
+
+/// A ticket's labels, since when it has been called for, and by which cause.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SavedWait(pub Labels, pub u64, #[serde(default)] pub Cause);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tickets {
@@ -20,7 +25,8 @@ pub(super) struct Tickets {
 #[derive(Clone, Debug, Default)]
 struct Ticket {
     waits: BTreeMap<Cause, Wait>,
-    open: Option<Arc<Alert>>,
+    /// Its page, and that page's rule.
+    open: Option<(Id, String)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,18 +53,19 @@ impl Tickets {
         waits.map(|(subject, (cause, wait))| SavedWait(subject.clone(), wait.since_ms, *cause)).collect()
     }
 
-    /// Whether this leader has looked, and nothing calls for a ticket with these labels.
+    /// Whether this leader has looked, and no ticket with these labels is about to open.
     pub fn rules_out(&self, labels: &Labels) -> bool {
-        self.looked_ms.is_some() && !self.all.contains_key(&subject_of_ticket(labels))
+        self.looked_ms.is_some()
+            && self.all.get(&subject_of_ticket(labels)).is_none_or(|it| it.open.is_some())
     }
 
-    /// Takes in all the troubles that there are now. True if there is something new to send or to save.
-    pub fn see(&mut self, book: &mut Book, now_ms: u64, mut troubles: Troubles) -> bool {
+    /// Takes in all the troubles that there are now.
+    pub fn see(&mut self, book: &mut Book, now_ms: u64, mut troubles: Troubles) {
         let looked_ms = self.looked_ms.replace(now_ms);
         if looked_ms.is_none() {
             self.take_over(book, now_ms);
         }
-        let before = (book.last_page, self.waits());
+        let before = self.waits();
         for (subject, _) in troubles.found.iter().filter(|(_, trouble)| trouble.seen.is_some()) {
             self.all.entry(subject.clone()).or_default();
         }
@@ -69,19 +76,22 @@ impl Tickets {
             }
             ticket.step(book, now_ms, trouble)
         });
-        before != (book.last_page, self.waits())
+        book.has_new_writing |= before != self.waits();
     }
 
     /// Whatever the last leader knew of counts as possible until now, and began no later, whatever its clock said.
-    fn take_over(&mut self, book: &Book, now_ms: u64) {
-        for alert in book.alerts.open_tickets() {
+    fn take_over(&mut self, book: &mut Book, now_ms: u64) {
+        let open = book.open_tickets().filter(|(_, it)| it.kind.is_ticket()).map(|(id, it)| (id, it.clone()));
+        for (id, alert) in Vec::from_iter(open) {
             let ticket = self.all.entry(subject_of_ticket(&alert.labels)).or_default();
             if ticket.waits.is_empty() {
                 let wait = Wait { since_ms: alert.starts_at_unix_ms, seen_ms: None, possible_ms: 0 };
                 ticket.waits.insert(Cause::Lasting, wait);
             }
-            let starts_at_unix_ms = alert.starts_at_unix_ms.min(now_ms);
-            ticket.open = Some(Arc::new(Alert { starts_at_unix_ms, ..Alert::clone(alert) }));
+            if alert.starts_at_unix_ms > now_ms {
+                book.rewrite(alert.rule(), id, |alert| alert.starts_at_unix_ms = now_ms);
+            }
+            ticket.open = Some((id, alert.rule().to_owned()));
         }
         for wait in self.all.values_mut().flat_map(|it| it.waits.values_mut()) {
             (wait.since_ms, wait.possible_ms) = (wait.since_ms.min(now_ms), now_ms);
@@ -113,7 +123,8 @@ impl Ticket {
 
     /// Opens, rewords or closes the ticket. False once nothing is left of it.
     fn step(&mut self, book: &mut Book, now_ms: u64, trouble: Option<Trouble>) -> bool {
-        let clears_after_ms = self.open.as_ref().map_or(0, |alert| alert.kind.clears_after_ms());
+        let open = self.open.as_ref().and_then(|(id, rule)| Some((*id, book.written(rule, *id)?.clone())));
+        let clears_after_ms = open.as_ref().map_or(0, |(_, alert)| alert.kind.clears_after_ms());
         let is_hazy = trouble.as_ref().is_some_and(|it| it.may_hide_causes);
         self.waits.retain(|cause, wait| {
             // Beside a site's trouble, blindness is known only from the sites' views, which are older than the rule's.
@@ -122,29 +133,26 @@ impl Ticket {
             wait.possible_ms == now_ms || now_ms < wait.possible_ms + lasts_ms
         });
         if let Some(Trouble { alert, seen: Some((cause, delay_ms)), .. }) = trouble {
-            let alert = Alert { evidence: Evidence { epoch: book.epoch, ..alert.evidence }, ..alert };
-            match &mut self.open {
-                Some(open)
-                    if (&open.evidence.summary, &open.annotations)
-                        != (&alert.evidence.summary, &alert.annotations) =>
+            let Alert { evidence, annotations, .. } = &alert;
+            match open {
+                Some((id, open))
+                    if (&open.evidence.summary, &open.annotations) != (&evidence.summary, annotations) =>
                 {
-                    *open = Arc::new(Alert {
-                        evidence: alert.evidence,
-                        annotations: alert.annotations,
-                        ..Alert::clone(open)
+                    book.rewrite(open.rule(), id, |open| {
+                        open.evidence = Evidence { epoch: open.evidence.epoch, ..evidence.clone() };
+                        open.annotations = annotations.clone();
                     });
-                    book.update(open.clone());
                 }
                 None if now_ms >= self.waits[&cause].since_ms.saturating_add(delay_ms) => {
-                    let alert = Arc::new(Alert { fleet: book.fleet.clone(), ..alert });
-                    book.announce(self.open.insert(alert).clone());
+                    let (rule, subject) =
+                        (alert.rule().to_owned(), subject_of(&subject_of_ticket(&alert.labels)));
+                    self.open = Some((book.write(alert, subject, &book.present()), rule));
                 }
                 Some(_) | None => {}
             }
         }
-        if let Some(open) = self.open.take_if(|_| self.waits.is_empty()) {
-            let evidence = Evidence::in_words(format!("This is over: {}", open.evidence.summary));
-            book.resolve(&open, now_ms, Evidence { epoch: book.epoch, ..evidence });
+        if let Some((id, rule)) = self.open.take_if(|_| self.waits.is_empty()) {
+            book.end_in_words(&rule, id, now_ms, String::new());
         }
         !self.waits.is_empty()
     }

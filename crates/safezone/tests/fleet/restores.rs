@@ -35,6 +35,27 @@ fn refusal_of(cluster: &Cluster, arguments: &[&str]) -> String {
     String::from_utf8(output.stderr).unwrap()
 }
 
+/// Stops the coordinators and etcd, puts the runbook's snapshot back on every member, and starts them all.
+pub fn restore_etcd(cluster: &mut Cluster) {
+    let nodes = [Role::Coordinator, Role::Etcd].map(|role| cluster.nodes(role)).concat();
+    nodes.iter().for_each(|node| cluster[*node].kill());
+    for member in cluster.nodes(Role::Etcd) {
+        let settings = ["name", "data-dir", "initial-cluster", "initial-advertise-peer-urls"].map(|name| {
+            format!(
+                "ETCD_{}={}\n",
+                name.to_uppercase().replace('-', "_"),
+                flag(cluster, member, &format!("--{name}"))
+            )
+        });
+        let prelude = format!(
+            "{}command -v etcdutl || etcdutl() {{ etcdctl \"$@\"; }}\nchown() {{ :; }}",
+            settings.concat()
+        );
+        follow_the_runbook(cluster, "snapshot restore", &prelude);
+    }
+    nodes.iter().rev().for_each(|node| cluster.spawn(*node).unwrap());
+}
+
 fn flag<'a>(cluster: &'a mut Cluster, node: Node, name: &str) -> &'a mut String {
     let argv = &mut cluster[node].entry.argv;
     let at = argv.iter().position(|word| word == name).unwrap();
@@ -90,23 +111,7 @@ async fn the_runbook_restores_three_members_of_etcd_with_tables_namespaces_and_a
     witness(&cluster, [0, 1]).await;
     follow_the_runbook(&cluster, "safezone store save", "");
 
-    let nodes = [Role::Coordinator, Role::Etcd].map(|role| cluster.nodes(role)).concat();
-    nodes.iter().for_each(|node| cluster[*node].kill());
-    for member in cluster.nodes(Role::Etcd) {
-        let settings = ["name", "data-dir", "initial-cluster", "initial-advertise-peer-urls"].map(|name| {
-            format!(
-                "ETCD_{}={}\n",
-                name.to_uppercase().replace('-', "_"),
-                flag(&mut cluster, member, &format!("--{name}"))
-            )
-        });
-        let prelude = format!(
-            "{}command -v etcdutl || etcdutl() {{ etcdctl \"$@\"; }}\nchown() {{ :; }}",
-            settings.concat()
-        );
-        follow_the_runbook(&cluster, "snapshot restore", &prelude);
-    }
-    nodes.iter().rev().for_each(|node| cluster.spawn(*node).unwrap());
+    restore_etcd(&mut cluster);
     until(&cluster, "busy", "reason_code", "store_behind").await;
     follow_the_runbook(&cluster, "safezone store restore", "");
 

@@ -118,7 +118,14 @@ impl Published {
         Ok(render::cut(&change, &cuts.collect::<anyhow::Result<Vec<_>>>()?, fleet))
     }
 
-    pub(crate) fn incident(&self) -> Option<Incident> {
+    /// Its finding's sums, if it has one.
+    pub fn sums(&self) -> Vec<i128> {
+        let first = || self.like().status.decision().map(|found| found.sums.clone());
+        self.0.own().map_or_else(first, |own| postcard::from_bytes(&own.sums).ok()).unwrap_or_default()
+    }
+
+    /// Its alert's incident, if it has one or ends it.
+    pub fn incident(&self) -> Option<Incident> {
         self.0.own().map_or(self.like().incident, |own| own.incident)
     }
 
@@ -127,7 +134,7 @@ impl Published {
     }
 
     /// Its share of its record's size.
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.0.first().bytes
     }
 
@@ -143,6 +150,16 @@ impl Published {
         // the store lost. The store's going backward always starts a new term, which tells them apart.
         let skipped = cursor.term() >= self.stamp().term || cursor.term().0 == 0;
         previous == cursor || (previous < cursor && skipped)
+    }
+}
+
+/// A change as if it had a record to itself, for a test or a benchmark of what reads changes.
+impl From<Change> for Published {
+    fn from(change: Change) -> Self {
+        let (group, inputs) = (change.group.clone(), ChangeInputs { own: None, of_scopes: Box::default() });
+        let stamp = Stamp { term: change.epoch.term(), number: change.epoch.0, ..Stamp::default() };
+        let (previous, bytes, displaced) = Default::default();
+        Self(Row::alone(FirstChange { change, stamp, previous, inputs, bytes, displaced }, group))
     }
 }
 

@@ -219,9 +219,9 @@ async fn a_wiped_store_takes_no_copy_back_and_the_next_claim_mends_it() {
     assert_eq!(standby.status("a"), Some(epoch(5, 1)));
     assert_eq!(leader.store.sweep().await, 0);
     assert!(!leader.commits(commit(5, &[("a", 2)])).await, "the term has a hole");
-    assert_eq!(leader.store.mended_in(), Term(0));
+    assert_eq!(leader.store.copy().mended_in, Term(0));
     assert!(leader.claims(5, 6).await && leader.commits(commit(6, &[("a", 1)])).await);
-    assert_eq!(leader.store.mended_in(), Term(6));
+    assert_eq!(leader.store.copy().mended_in, Term(6));
 
     learns(&standby, epoch(6, 1)).await;
     assert_eq!(standby.changes_after(Epoch(0)), Ok(vec![epoch(5, 1), epoch(6, 1)]));
@@ -229,7 +229,7 @@ async fn a_wiped_store_takes_no_copy_back_and_the_next_claim_mends_it() {
     assert_eq!(newcomer.store.stored().rules.version, 2);
     assert_eq!(newcomer.changes_after(Epoch(0)), Err(Gone));
     // Either may lead before the coordinator that mended the store has replaced its old notes.
-    assert_eq!([standby.store.mended_in(), newcomer.store.mended_in()], [Term(6); 2]);
+    assert_eq!([standby.store.copy().mended_in, newcomer.store.copy().mended_in], [Term(6); 2]);
 }
 
 /// The new leader cannot resolve a group that it never knew to fire, so the client must start again.

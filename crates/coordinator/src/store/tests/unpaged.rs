@@ -10,7 +10,7 @@ use super::*;
 use crate::replica::Replica;
 use crate::site_views::SiteViews;
 
-const TIGHT: Retention = Retention { changes: 2, unpaged: Some((10, 1 << 30)), ..AMPLE };
+const TIGHT: Retention = Retention { changes: 2, is_paged: true, ..AMPLE };
 
 /// An incident of rule `a`, and then so many changes of `b`, each in a record of its own.
 async fn incident_and_flood(author: &mut Author, flood: u64) {
@@ -41,18 +41,18 @@ async fn an_incident_is_paged_although_the_history_has_forgotten_all_of_it() {
     let replica = Replica::new(CoordinatorId(0), Vec::new(), author.store, driver, sites);
     let mut paging = PagingState::default();
     paging.set_receivers(["webhook"]);
-    paging.catch_up(0, &replica.news(Epoch(0)), |_, _| String::new());
+    paging.catch_up(0, replica.news(Epoch(0)));
     let pages = paging.undelivered("webhook").unwrap();
     let fires: Vec<_> = pages.iter().map(|page| page.alert.ends_at_unix_ms.is_none()).collect();
     assert_eq!(fires, [true, false], "the incident was never paged");
 }
 
 #[tokio::test]
-async fn changes_are_kept_until_they_are_paged_even_through_a_restart() {
+async fn changes_are_kept_until_the_pager_has_read_them_even_through_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let mut author = open(directory.path(), TIGHT).await;
     incident_and_flood(&mut author, 5).await;
-    author.store.note_paged(epoch(5, 1));
+    author.store.keep_for_pages(epoch(5, 1), Vec::new());
     assert_eq!(author.changes_after(epoch(5, 1)), Err(Gone));
     assert_eq!(news(&author), [2, 3, 4, 5, 6, 7, 8]);
     author.store.sweep().await;
@@ -60,39 +60,27 @@ async fn changes_are_kept_until_they_are_paged_even_through_a_restart() {
 
     let author = open(directory.path(), TIGHT).await;
     assert_eq!(news(&author), [2, 3, 4, 5, 6, 7, 8]);
-    author.store.note_paged(epoch(5, 8));
+    author.store.keep_for_pages(epoch(5, 8), Vec::new());
     assert_eq!(news(&author), [3, 7, 8]);
 }
 
 #[tokio::test]
-async fn a_flood_that_fills_the_room_for_unpaged_changes_takes_none_from_another_rule() {
+async fn the_records_that_pages_are_made_from_outlast_the_history_and_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let mut author = open(directory.path(), TIGHT).await;
-    incident_and_flood(&mut author, 20).await;
-    assert_eq!(news(&author), [2, 3, 15, 16, 17, 18, 19, 20, 21, 22, 23]);
+    incident_and_flood(&mut author, 5).await;
+    let opening = author.store.copy().retained_after(epoch(5, 1)).next().unwrap().stamp();
+    author.store.keep_for_pages(epoch(5, 8), vec![opening]);
+    author.store.sweep().await;
+    drop(author);
+    assert_eq!(news(&open(directory.path(), TIGHT).await), [2, 3, 7, 8]);
 }
 
 #[tokio::test]
-async fn a_standby_keeps_them_until_the_leader_says_that_they_are_paged() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut leader = open(directory.path(), TIGHT).await;
-    incident_and_flood(&mut leader, 5).await;
-    leader.store.note_paged(epoch(5, 4));
-    assert_eq!(leader.store.share_paged(Some(Term(5)), Epoch(0)).await, epoch(5, 4));
-    drop(leader);
-
-    let standby = open(directory.path(), TIGHT).await;
-    assert_eq!(news(&standby), [2, 3, 4, 5, 6, 7, 8]);
-    assert_eq!(standby.store.share_paged(None, Epoch(0)).await, epoch(5, 4));
-    assert_eq!(news(&standby), [3, 5, 6, 7, 8]);
-}
-
-#[tokio::test]
-async fn a_storm_of_700_000_keys_and_its_end_are_kept_whole_while_no_page_is_saved() {
+async fn a_storm_of_700_000_keys_and_its_end_are_kept_whole_until_the_pager_reads_them() {
     const KEYS: u64 = 700_000;
     let directory = tempfile::tempdir().unwrap();
-    let mut author =
-        open(directory.path(), Retention { unpaged: Some(safezone_store::UNPAGED_MAX), ..TIGHT }).await;
+    let mut author = open(directory.path(), TIGHT).await;
     assert!(author.claims(0, 5).await);
     for first in (0..2 * KEYS).step_by(50_000) {
         let cut = cut(800, first);

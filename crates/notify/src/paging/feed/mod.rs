@@ -2,90 +2,160 @@
 //!
 //! It holds each alert's latest state, and keeps nothing through a restart. So an alert that fires is sent again and again,
 //! which notifies nobody. A resolution would notify again, so it is sent once. Times here are since the takeover.
+//!
+//! It notifies nobody of an alert that has resolved by the time its group is next due. So a page counts as heard only once it
+//! has been **shown** for a while, even if it ended before any leader could say that it had begun. Its resolution waits until
+//! the store has that, or a new leader would page it again.
 
 mod duty;
-mod hearing;
 mod pace;
-mod queue;
 mod replica;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use safezone_protocol::Epoch;
+use self::replica::{ALERTS_PER_REQUEST, Wanted};
+pub(crate) use self::replica::{Item, REPEAT_MS, Replica};
+use super::book::{ALERTMANAGER, Book};
+use super::page::{FIRST_TICKET, Id, Ids};
+use super::saved::Cells;
+use super::shelf::{Account, Event};
 
-pub(crate) use self::hearing::Heard;
-use self::hearing::Hearing;
-pub(crate) use self::replica::{OVERDUE_MS, REPEAT_MS, Replica};
-use super::Bounds;
-use crate::Alert;
+/// Every page is shown for twice the example routes' `group_interval`.
+const SHOWN_MIN_MS: u64 = 2000;
 
-/// Alertmanager's replicas tell each other what they have notified. So they count as one receiver that must hear of each
-/// incident, and yet each is sent every alert.
+/// One that ended while Alertmanager was away is shown for as long as it waited, up to Alertmanager's default
+/// `group_interval`. Slower routes then notify of it if they would have done so at the time.
+const SHOWN_MAX_MS: u64 = 300_000;
+
+/// After a cold start, the sites have this long to show that the store is a backup, whose open pages may be long over.
+pub(super) const BACKUP_SHOWS_MS: u64 = 5000;
+
+/// One rule's pages that a replica which notifies has taken, and that do not count as heard yet.
+#[derive(Clone, Debug, Default)]
+struct Showing {
+    ids: Ids,
+    /// By when they will have been shown for long enough.
+    due: BTreeMap<u64, Ids>,
+    overdue: Ids,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Feed {
-    hearing: Hearing,
     replicas: Vec<Replica>,
+    showing: BTreeMap<String, Showing>,
+    took_over_unix_ms: u64,
+    /// By rule, the pages that are not repeated until a backup would have shown.
+    doubted: BTreeMap<String, Ids>,
 }
 
 impl Feed {
-    pub(super) fn new(replicas: usize, heard: Heard, now_unix_ms: u64) -> Self {
-        Self { hearing: Hearing::new(heard, now_unix_ms), replicas: vec![Replica::default(); replicas] }
+    /// Each replica is taken to have what the cells say that Alertmanager has. A listing shows the resolutions that it lacks.
+    pub(super) fn new(book: &Book, replicas: usize, now_unix_ms: u64, may_be_a_backup: bool) -> Self {
+        let (mut replica, mut doubted) = (Replica::default(), BTreeMap::new());
+        replica.note_restart();
+        for (rule, shelf) in &book.shelves {
+            let Some(account) = shelf.accounts.get(ALERTMANAGER) else { continue };
+            let (lane, heard) = (replica.lanes.entry(rule.clone()).or_default(), account.heard());
+            if may_be_a_backup {
+                doubted.insert(rule.clone(), shelf.open_incidents(0) & &heard);
+            }
+            (lane.fired, lane.changed, lane.closed) = (heard.clone(), heard, account.remembered.clone());
+        }
+        Self { replicas: vec![replica; replicas], took_over_unix_ms: now_unix_ms, doubted, ..Self::default() }
     }
 
     pub fn replica(&mut self, nth: usize) -> &mut Replica {
         &mut self.replicas[nth]
     }
 
-    /// The next request to a replica, if one is due.
-    pub(super) fn next(&mut self, nth: usize, now_ms: u64) -> Option<Vec<Arc<Alert>>> {
+    /// The pages that a replica has shown for long enough are heard.
+    pub(super) fn note_shown(&mut self, book: &mut Book, nth: usize, now_ms: u64) {
         let duty = &self.replicas[nth].duty;
-        if duty.is_trusted(now_ms) {
-            for (resolved, is_overdue) in self.hearing.release(duty.proved_through_ms.unwrap_or(now_ms)) {
-                for replica in &mut self.replicas {
-                    if is_overdue { replica.push_overdue(&resolved) } else { replica.push(&resolved, false) }
+        let proved_ms = duty.is_trusted(now_ms).then(|| duty.proved_through_ms.unwrap_or(now_ms));
+        for (rule, showing) in &mut self.showing {
+            for (_, shown) in showing.due.extract_if(.., |due_ms, _| Some(*due_ms) <= proved_ms) {
+                showing.ids -= &shown;
+                let account = book.account(rule, ALERTMANAGER);
+                shown.iter().for_each(|id| account.acknowledge(Event { id, is_end: false }));
+            }
+        }
+        self.showing.retain(|rule, _| book.shelves.contains_key(rule));
+    }
+
+    /// The next request to a replica, if one is due. `saved` are the stored cells.
+    pub(super) fn next(
+        &mut self,
+        book: &mut Book,
+        nth: usize,
+        now_ms: u64,
+        saved: Option<&Cells>,
+    ) -> Option<Vec<Item>> {
+        self.doubted.retain(|_, _| now_ms < BACKUP_SHOWS_MS);
+        let (began, mut wanted) = (book.generation().0, BTreeMap::new());
+        for (rule, shelf) in &mut book.shelves {
+            let Some(account) = shelf.accounts.get(ALERTMANAGER) else { continue };
+            let reworded = std::mem::take(&mut shelf.reworded);
+            let mut firing = (&shelf.open & &account.unsettled) | &account.unheard;
+            // The page of an earlier generation may be long over, so it is only ever resolved.
+            firing.remove_range(..began);
+            for lane in self.replicas.iter_mut().filter_map(|it| it.lanes.get_mut(rule)) {
+                lane.changed |= &reworded;
+                lane.doubted = self.doubted.get(rule).cloned().unwrap_or_default();
+            }
+            let heard = saved.and_then(|it| it.account(rule, ALERTMANAGER)).map(Account::heard);
+            let resolved = (heard.unwrap_or_default() & account.heard() & &shelf.ended) | &account.remembered;
+            let overdue = self.showing.get_mut(rule).map(|showing| {
+                showing.overdue &= &account.unsettled;
+                showing.overdue.clone()
+            });
+            wanted.insert(rule.clone(), Wanted { firing, resolved, overdue: overdue.unwrap_or_default() });
+        }
+        self.replicas[nth].next(now_ms, book, &wanted)
+    }
+
+    pub(super) fn note_taken(&mut self, book: &mut Book, nth: usize, now_ms: u64, taken: &[Item]) {
+        let Some(from_ms) = self.replicas[nth].duty.shows_from(now_ms) else { return };
+        for (rule, Event { id, is_end }) in taken {
+            let Some(shelf) = book.shelves.get(rule) else { continue };
+            let Some((page, account)) = shelf.get(*id).zip(shelf.accounts.get(ALERTMANAGER)) else {
+                continue;
+            };
+            if *is_end && account.unsettled.contains(*id) {
+                let account = book.account(rule, ALERTMANAGER);
+                account.unsettled.remove(*id);
+                account.remembered.insert(*id);
+            } else if !is_end && account.unheard.contains(*id) {
+                let showing = self.showing.entry(rule.clone()).or_default();
+                if showing.ids.insert(*id) {
+                    let end = page.end.as_ref().filter(|_| *id < FIRST_TICKET);
+                    let since_ms = page.rank.moment_ms.0.max(self.took_over_unix_ms);
+                    let waited_ms = end.map_or(0, |end| end.at_ms().saturating_sub(since_ms));
+                    let due_ms = from_ms + waited_ms.clamp(SHOWN_MIN_MS, SHOWN_MAX_MS);
+                    showing.due.entry(due_ms).or_default().insert(*id);
+                    showing.overdue.extend(page.end.is_some().then_some(*id));
+                    book.account(rule, ALERTMANAGER).tried.insert(*id);
                 }
             }
-        }
-        self.replicas[nth].next(now_ms)
-    }
-
-    /// A replica has taken these of that request.
-    pub fn note_answer(&mut self, nth: usize, now_ms: u64, alerts: &[Arc<Alert>], was_quick: bool) {
-        if let Some(from_ms) = self.replicas[nth].duty.shows_from(now_ms) {
-            alerts.iter().for_each(|alert| self.hearing.note_heard(from_ms, alert));
-        }
-        self.replicas[nth].note_answer(now_ms, alerts, was_quick);
-    }
-
-    /// It has refused these of that request. Those that fire go with the repeats. Those that ended before any replica took them
-    /// are tried in requests of their own, so that they spoil no other.
-    pub fn note_refused(&mut self, nth: usize, now_ms: u64, alerts: &[Arc<Alert>]) {
-        let replica = &mut self.replicas[nth];
-        replica.note_sent(now_ms, alerts);
-        for alert in alerts {
-            if let Some(from_ms) = replica.duty.shows_from(now_ms) {
-                self.hearing.note_refused(from_ms, alert);
-            }
-            self.hearing.ended_refused(alert).into_iter().for_each(|page| replica.set_aside(now_ms, page));
-        }
-        for resolved in self.hearing.give_up_refused(now_ms) {
-            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved, false));
         }
     }
 
     /// A replica has restarted, or has begun to notify. What was sent before may have reached nobody.
-    pub fn note_restart(&mut self, nth: usize, now_ms: u64) {
+    pub fn note_restart(&mut self, nth: usize) {
         if !self.replicas[nth].duty.is_silent {
-            self.hearing.show_again();
+            self.showing.values_mut().for_each(|showing| (showing.ids, showing.due) = Default::default());
         }
-        self.replicas[nth].note_restart(now_ms);
+        self.replicas[nth].note_restart();
     }
 
     /// Has the replicas that notify take once more the resolutions that they have taken since then.
     pub fn repeat_resolutions_since(&mut self, since_ms: u64) {
-        for replica in self.replicas.iter_mut().filter(|it| !it.duty.is_silent) {
-            replica.repeat_resolutions(since_ms, u64::MAX);
-        }
+        let notifying = self.replicas.iter_mut().filter(|it| !it.duty.is_silent);
+        notifying.for_each(|it| it.repeat_resolutions_since(since_ms));
+    }
+
+    /// A replica lists a page as firing although it has taken its resolution.
+    pub(super) fn repeat_resolution(&mut self, nth: usize, rule: &str, id: Id) {
+        self.replicas[nth].lanes.get_mut(rule).into_iter().for_each(|lane| _ = lane.closed.remove(id));
     }
 
     /// Whether Alertmanager has every resolution, if there is one.
@@ -94,77 +164,17 @@ impl Feed {
         self.replicas.is_empty() || self.replicas.iter().any(has_all)
     }
 
-    /// Takes in an alert's new state.
-    pub(super) fn push(&mut self, alert: &Arc<Alert>, was_firing: bool, bounds: &Bounds) {
-        let is_old = alert.incident_id().is_some_and(|id| self.has_recorded(alert.rule(), id));
-        if self.hearing.gives_up(alert, bounds.pages) {
-            self.replicas.iter_mut().for_each(|replica| replica.push(alert, is_old));
-            self.forget(alert);
-        } else if !self.replicas.is_empty() && self.hearing.lets_through(alert, was_firing) {
-            self.replicas.iter_mut().for_each(|replica| replica.push(alert, is_old));
-        } else if let Some(page) = self.hearing.ended_refused(alert) {
-            self.replicas.iter_mut().for_each(|replica| replica.set_aside(0, page));
-        }
+    /// Has a replica sent these pages again, with new words about their storm. False if that is of no use yet, because they
+    /// would wait behind new ones.
+    pub fn reword(&mut self, nth: usize, rule: &str, ids: &Ids) -> bool {
+        let lane =
+            self.replicas[nth].lanes.get_mut(rule).filter(|it| it.lacks[0] <= ALERTS_PER_REQUEST as u64);
+        lane.map(|lane| lane.changed |= ids & &lane.fired).is_some()
     }
 
-    /// Whether it is a page that no replica has taken.
-    pub(super) fn is_unheard(&self, alert: &Alert) -> bool {
-        self.hearing.is_unheard(alert)
-    }
-
-    /// Leaves unsent a page whose id another has adopted. Alertmanager listed that id, and so has heard of it.
-    pub(super) fn pass_over(&mut self, now_ms: u64, replaced: &Arc<Alert>) {
-        self.hearing.note_heard(now_ms, replaced);
-        self.forget(replaced);
-    }
-
-    pub(super) fn forget(&mut self, resolved: &Arc<Alert>) {
-        self.replicas.iter_mut().for_each(|replica| replica.forget(resolved));
-    }
-
-    /// All that it has taken in so far came from an earlier leader's notes, which `may_be_a_backup`.
-    pub(super) fn note_inherited(&mut self, may_be_a_backup: bool) {
-        let is_doubted = |alert: &Alert| may_be_a_backup && !self.hearing.is_unheard(alert);
-        self.replicas.iter_mut().for_each(|replica| replica.note_inherited(is_doubted));
-    }
-
-    /// See [`Hearing::skip_finished`].
-    pub(super) fn skip_finished(&mut self) {
-        for resolved in self.hearing.skip_finished() {
-            self.replicas.iter_mut().for_each(|replica| replica.push(&resolved, false));
-        }
-    }
-
-    /// Whether no later leader can take this incident for one that Alertmanager has yet to hear of.
-    pub(super) fn has_recorded(&self, rule: &str, id: Epoch) -> bool {
-        self.hearing.saved.has(rule, id)
-    }
-
-    pub fn note_saved(&mut self, heard: Heard) {
-        self.hearing.saved = heard;
-    }
-
-    /// See [`Hearing::unshown`].
-    pub(super) fn unshown(&self) -> Vec<[Arc<Alert>; 2]> {
-        self.hearing.unshown().collect()
-    }
-
-    /// See [`Hearing::heard`].
-    pub(super) fn heard<'a>(
-        &self,
-        read: Epoch,
-        behind: impl Iterator<Item = (&'a String, Epoch)>,
-    ) -> Option<Heard> {
-        let is_showing = self.replicas.iter().any(|replica| replica.duty.is_notifying());
-        (!self.replicas.is_empty()).then(|| {
-            let heard = self.hearing.heard(read, behind);
-            if is_showing { heard } else { self.hearing.without_the_shown(heard) }
-        })
-    }
-
-    /// Takes in the feed of other groups.
-    pub(super) fn absorb(&mut self, other: Self) {
-        self.hearing.absorb(other.hearing);
-        self.replicas.iter_mut().zip(other.replicas).for_each(|(own, other)| own.absorb(other));
+    /// By rule, the pages that a replica holds as firing just now, and those whose resolution it has taken.
+    pub(super) fn told(&self, nth: usize) -> BTreeMap<String, [Ids; 2]> {
+        let lanes = self.replicas[nth].lanes.iter();
+        lanes.map(|(rule, it)| (rule.clone(), [&it.fired - &it.changed, it.closed.clone()])).collect()
     }
 }

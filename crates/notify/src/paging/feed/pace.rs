@@ -3,14 +3,12 @@
 //! If their rule asks, they are held back here and sent together. A slower route for some of them would split the storm
 //! in two, and each half would say "resolved" without regard to the other.
 
-use crate::Alert;
-
 // Off by default. On a day when 600 customers crossed over 24 s, it cut 48 notifications to 12, and to 13 in a second
 // run. It is off because a storm's changes then wait for up to a minute, and whoever can make up failing keys can
 // delay that rule's real pages as long. Put it on a grouped rule whose storms are too loud, if that wait is
 // acceptable. See "A storm that grows slowly" in journal/one-incident-one-page.md.
 /// Holding changes back narrows the promise of 3 s, so a rule must ask for it with this label.
-const EVERY_MINUTE: (&str, &str) = ("updates", "every-minute");
+pub(super) const EVERY_MINUTE: (&str, &str) = ("updates", "every-minute");
 
 /// Nothing is held back from a rule with fewer groups than this that fire or have just recovered.
 const LARGE: usize = 20;
@@ -35,7 +33,7 @@ pub(super) struct Pace {
     ebb: Direction,
     is_large: bool,
     /// Whether a change has come that may not be held back, and so takes the others along.
-    pub is_overruled: bool,
+    is_overruled: bool,
     released_ms: Option<u64>,
 }
 
@@ -57,14 +55,10 @@ struct Run {
 }
 
 impl Pace {
-    /// Takes in that an alert has fired or resolved. True if that must wait until [`Self::is_due`].
-    pub fn holds(&mut self, alert: &Alert) -> bool {
-        let is_asked_for = alert.labels.get(EVERY_MINUTE.0).is_some_and(|value| value == EVERY_MINUTE.1);
-        if alert.group.is_empty() {
-            return false;
-        }
+    /// Takes in that a group has fired or resolved. True if that must wait until [`Self::is_due`].
+    pub fn holds(&mut self, is_asked_for: bool, is_end: bool) -> bool {
         self.is_overruled |= !is_asked_for;
-        (if alert.is_firing() { &mut self.growth } else { &mut self.ebb }).has_new_change |= is_asked_for;
+        (if is_end { &mut self.ebb } else { &mut self.growth }).has_new_change |= is_asked_for;
         is_asked_for
     }
 

@@ -1,72 +1,47 @@
-//! The pages that wait for one receiver.
+//! What the leader sends one webhook next.
 //!
-//! Each rule has a [`Lane`] with bounds of its own, and the lanes take turns. So one rule's flood, or a page that the
-//! receiver refuses, holds up no other rule's page.
+//! Each rule has a [`Lane`], and the lanes take turns. So one rule's flood, or a page that the receiver refuses, holds up
+//! no other rule's page. None of this is saved: a new leader finds what is owed in the cells.
 
 mod lane;
-mod line;
-mod requests;
-mod retry;
-mod saved;
-mod window;
 
-use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
-use safezone_protocol::Epoch;
-use serde::{Deserialize, Serialize};
+use safezone_protocol::timing::PROMISE_MS;
+use safezone_protocol::{Epoch, Now};
 
-use self::lane::{Lane, LaneProgress};
-pub(crate) use self::requests::{Room, SLOW_MS};
-pub(super) use self::saved::SavedOutbox;
-pub(super) use self::window::Way;
-use self::window::{REMEMBERED, Window};
-use super::Bounds;
-use crate::{Alert, Labels};
+use self::lane::Lane;
+use super::book::Book;
+use super::page::{FIRST_TICKET, Subject};
+use super::saved::Cells;
+use super::shelf::{Event, Shelf};
+use super::{Page, summaries};
+use crate::storm::GROUPS_MIN;
 
-/// Requests that leave side by side take an epoch that does for so many of each rule's next pages.
-const PAGES_PER_EPOCH: usize = 64;
+/// How long a receiver has to answer.
+pub(crate) const TIMEOUT_MS: u64 = 5000;
 
-/// The news that an alert has fired or resolved.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Page {
-    /// Rises with each page.
-    pub number: u64,
-    /// The last change of any rule when this page was made, overtaken, or taken over by a new leader. Its evidence may
-    /// be older.
-    pub epoch: Epoch,
-    /// The alert.
-    pub alert: Arc<Alert>,
-    /// Whether the receiver is sure not to hold this alert open, once it has the pages before this one.
-    #[serde(default)]
-    pub(super) was_closed: bool,
-    #[serde(default)]
-    pub(super) origin: Origin,
-}
+/// No page waits longer than this for another rule's request. It is what the 3 s leave of a page's time, when it is
+/// decided at the end of a beat.
+const SLOW_MS: u64 = 1000;
 
-impl Page {
-    /// Whether it goes past a storm of its own rule.
-    pub(super) fn is_urgent(&self) -> bool {
-        self.origin == Origin::Few && self.alert.is_firing() && self.alert.paged_anew_at.is_none()
-    }
-}
+/// So many requests may be open beyond the declared concurrency, because they are slow.
+const SLOW_MAX: usize = 7;
 
-/// How many of a rule's groups changed in the same way at the same moment, and were at least half as large.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum Origin {
-    #[default]
-    Few,
-    Storm,
-}
+/// The pause after a request that did not get through. Each rule's tries have their own, but there may be a thousand rules.
+const UNAVAILABLE_PAUSE_MS: u64 = 20;
 
-impl Origin {
-    pub fn among(changes: usize, bounds: &Bounds) -> Self {
-        if changes > bounds.few { Self::Storm } else { Self::Few }
-    }
-}
+/// A storm is taken to need as long for each page as the quickest of so many answers, so that one stall makes no summary.
+const ANSWERS_KEPT: usize = 4;
+
+/// What a leader's first request may spend on connecting.
+const CONNECTING_MS: u64 = 20;
+
+/// For each rule, a note lets so many requests' worth of waiting pages leave, up to the most.
+const RESERVED_REQUESTS: usize = 500;
+const RESERVED_MAX: usize = 5000;
 
 /// What became of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,282 +54,179 @@ pub(crate) enum Outcome {
     TimedOut,
 }
 
-/// How far a receiver has got. It is small, and is saved apart from the pages.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Progress {
-    /// That of the paging state whose pages it numbers.
-    pub lineage: u64,
-    epoch: Epoch,
-    rules: BTreeMap<String, LaneProgress>,
-    /// Older notes have none.
-    window: Option<Window>,
-    /// The outbox's count of deliveries.
-    #[serde(skip)]
-    pub deliveries: u64,
+/// What a webhook's flags say that it can take.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Capacity {
+    /// The pages in a request, and the requests at one time.
+    pub batch: usize,
+    pub concurrency: usize,
+}
+
+/// An event that is to leave, with its alert.
+type Pick = (Subject, Event);
+
+#[derive(Clone, Debug)]
+struct Request {
+    rule: String,
+    /// Each with whether an earlier request may have delivered it.
+    events: Vec<(Subject, Event, bool)>,
+    left_ms: u64,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Outbox {
-    /// By rule. The alerts about sites count as one rule with no name.
+    receiver: String,
+    capacity: Capacity,
     lanes: BTreeMap<String, Lane>,
     /// The rule whose page was tried last.
     turn: String,
-    /// Whether that was its second try in a row, and whether it gets a second now.
-    has_kept_turn: bool,
-    keeps_turn: bool,
+    /// By their numbers. They share an epoch, since the receiver may take them in any order.
+    open: BTreeMap<u64, Request>,
+    requests: u64,
     /// The receiver may have seen this epoch, so no page may leave with a lower one.
     epoch: Epoch,
-    /// How many pages are in open requests, and their epoch. They share one, since the receiver may take them in any order.
-    open: usize,
-    open_epoch: Epoch,
-    /// The pages whose requests were given up with that epoch, and whether one has been taken since. The request may still
-    /// arrive, and only a later epoch shows that it is older than its alert's next page. So the open ones must end first.
-    given_up: BTreeSet<u64>,
-    needs_later_epoch: bool,
     /// Whether a page with a later epoch waits for the open requests to end. No more join them, unless they are slow.
-    has_later_page: bool,
-    /// Counted from when the first page that this leader doubted may have left.
+    is_draining: bool,
+    /// The pages that were given up with that epoch. They may still arrive, and only a later epoch shows that they are older
+    /// than their alerts' next pages.
+    given_up: Vec<Pick>,
+    due_ms: u64,
     deliveries: u64,
-    /// The stored window, and the one that is on its way to the store. A page must be in both to leave.
-    window: Window,
-    next_window: Option<Window>,
-    /// The numbers in it that may be doubted pages of the crowded rules, while they are being taken over.
-    unloaded: Vec<u64>,
-    /// By rule, the last of the deliveries, which a new leader would repeat, each with its count.
-    unrecorded: HashMap<String, HashMap<Labels, u64>>,
-    /// The stored progress of the [crowded](super::crowded) rules, while they are being taken over.
-    of_crowded: BTreeMap<String, LaneProgress>,
+    /// How long the last few answers took, newest first.
+    took_ms: VecDeque<u64>,
+    /// Whether a page waits for the next note.
+    pub needs_note: bool,
 }
 
 impl Outbox {
-    pub fn pages(&self) -> Vec<Page> {
-        let raised = |page: &Page| Page { epoch: page.epoch.max(self.epoch), ..page.clone() };
-        let mut pages: Vec<_> = self.lanes.values().flat_map(Lane::pages).map(raised).collect();
-        pages.sort_by_key(|page| page.number);
-        pages
+    /// An earlier leader may have sent any `epoch` up to this one.
+    pub fn new(receiver: String, capacity: Capacity, epoch: Epoch) -> Self {
+        Self { receiver, capacity, epoch, ..Self::default() }
     }
 
-    pub fn sizes(&self) -> impl Iterator<Item = (&str, usize)> {
-        self.lanes.iter().map(|(rule, lane)| (rule.as_str(), lane.len()))
+    /// How many pages wait, and how many alerts' have failed.
+    pub fn backlog(&self, book: &Book) -> (u64, u64) {
+        let waiting = book.shelves.values().map(|shelf| shelf.owed(&self.receiver));
+        (waiting.sum(), self.lanes.values().map(|lane| lane.failed() as u64).sum())
     }
 
-    /// Until it has [absorbed](Self::absorb) their lanes, its progress has of these rules what the `stored` one does.
-    pub fn go_without(
-        &mut self,
-        rules: &BTreeSet<String>,
-        stored: Option<&Progress>,
-        may_be_theirs: impl Fn(&u64) -> bool,
-    ) {
-        self.lanes.extend(rules.iter().map(|rule| (rule.clone(), Lane::loading())));
-        self.unloaded = self.window.numbers().filter(may_be_theirs).collect();
-        let lanes = stored.into_iter().flat_map(|it| &it.rules).filter(|(rule, _)| rules.contains(*rule));
-        self.of_crowded = lanes.map(|(rule, lane)| (rule.clone(), lane.clone())).collect();
-    }
-
-    pub fn absorb(&mut self, mut other: Self) {
-        (self.of_crowded, self.unloaded) = Default::default();
-        self.raise_to(other.epoch);
-        for (rule, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.is_loading()) {
-            lane.absorb(other.lanes.remove(rule).unwrap_or_default());
-        }
-    }
-
-    /// How many pages wait, and how many of those have been set aside.
-    pub fn counts(&self) -> (usize, usize) {
-        self.lanes.values().fold((0, 0), |(all, aside), lane| (all + lane.len(), aside + lane.failed()))
-    }
-
-    /// Adds a page. If its rule is then over its `bounds`, gives the groups whose pages were given up.
-    pub fn push(&mut self, page: Page, bounds: Option<&Bounds>) -> Vec<Labels> {
-        let lane = self.lanes.entry(page.alert.rule().to_owned()).or_default();
-        lane.push(page);
-        bounds.map_or_else(Vec::new, |bounds| lane.keep_within(bounds))
-    }
-
-    pub fn raise_to(&mut self, epoch: Epoch) {
-        self.epoch = self.epoch.max(epoch);
-    }
-
-    /// The pages to try now, which are in the store and at `most` so many.
-    pub fn next(
-        &mut self,
-        now_ms: u64,
-        most: usize,
-        room: Room,
-        is_saved: impl Fn(&Page, Way) -> bool,
-    ) -> Option<Vec<Page>> {
-        let places =
-            REMEMBERED.saturating_sub(self.unrecorded.values().map(HashMap::len).sum::<usize>() + self.open);
-        let joins_others = room == Room::SideBySide && self.open > 0;
-        if places == 0 || self.needs_later_epoch || (joins_others && self.has_later_page) {
+    /// The number and the pages of a request to make now. `notes` are the stored cells, and any that are on their way.
+    pub fn next(&mut self, book: &mut Book, now: Now, notes: &[&Cells]) -> Option<(u64, Vec<Page>)> {
+        let (Capacity { batch, concurrency }, now_ms) = (self.capacity, now.steady_ms);
+        let at_work = self.open.values().filter(|it| now_ms < it.left_ms + SLOW_MS).count();
+        let is_full = at_work >= concurrency || self.open.len() >= concurrency + SLOW_MAX;
+        self.is_draining &= at_work > 0;
+        if is_full || self.is_draining || now_ms < self.due_ms {
             return None;
         }
-        if room == Room::SideBySide && !joins_others {
-            let fronts = self.lanes.values().flat_map(|lane| lane.front().take(PAGES_PER_EPOCH));
-            let latest = fronts.filter(|page| is_saved(page, Way::InOrder)).map(|page| page.epoch).max();
-            self.raise_to(latest.unwrap_or_default());
+        let rules = [(Excluded(self.turn.as_str()), Unbounded), (Unbounded, Included(self.turn.as_str()))];
+        let rules = rules.into_iter().flat_map(|rules| book.shelves.range::<str, _>(rules));
+        // An open summary may have done its work.
+        let is_owed =
+            |shelf: &Shelf| shelf.owed(&self.receiver) > 0 || shelf.open.max() >= Some(FIRST_TICKET);
+        let rules = rules.filter(|(_, shelf)| shelf.accounts.contains_key(&self.receiver) && is_owed(shelf));
+        for rule in Vec::from_iter(rules.map(|(rule, _)| rule.clone())) {
+            self.note_storm(book, now.unix_ms, &rule);
+            // A receiver may be slow with every page. More of one rule's would then only queue there.
+            let hangs_ms = SLOW_MS.max(2 * self.took_ms.front().unwrap_or(&SLOW_MS));
+            let is_at_work = |it: &&Request| it.rule == rule && now_ms < it.left_ms + hangs_ms;
+            if self.open.values().filter(is_at_work).count() >= concurrency {
+                continue;
+            }
+            let (shelf, lane) = (&book.shelves[&rule], self.lanes.entry(rule.clone()).or_default());
+            let account = &shelf.accounts[&self.receiver];
+            lane.refresh(shelf, account);
+            let may_leave = |subject: Subject, event: Event| {
+                let is_saved = notes.iter().all(|note| note.lets_leave(&rule, &self.receiver, event));
+                self.needs_note |= !is_saved;
+                self.is_draining |= is_saved && at_work > 0 && shelf.order(event).0 > self.epoch;
+                let may_be_undone = self.given_up.iter().any(|it| it.0 == subject && it.1 != event);
+                is_saved && !self.is_draining && !may_be_undone
+            };
+            let events = lane.next(now_ms, batch, (shelf, account), may_leave);
+            if !events.is_empty() {
+                return Some(self.begin(book, now_ms, rule, &events));
+            }
         }
-        let (turn, unrecorded) = (self.turn.as_str(), &self.unrecorded);
-        // A page waits until its alert's last one is recorded, so that a repeat never undoes a later page.
-        let is_ready = |page: &Page, way| {
-            is_saved(page, way)
-                && !unrecorded.get(page.alert.rule()).is_some_and(|it| it.contains_key(page.alert.subject()))
-        };
-        let lets = |number, way| self.next_window.iter().chain([&self.window]).all(|it| it.lets(number, way));
-        let (most, deliveries) = (most.min(places.div_ceil(2)), self.deliveries);
-        // A rule keeps its turn before any backlog while the note that lets its page leave is being stored.
-        let awaits_note = |next: &Window| {
-            let mut heads =
-                self.lanes.values().filter(|it| !it.has_backlog()).filter_map(|it| it.in_order().next());
-            heads.any(|it| {
-                !lets(it.number, Way::InOrder)
-                    && next.lets(it.number, Way::InOrder)
-                    && is_ready(it, Way::InOrder)
-            })
-        };
-        let holds_backlogs = self.next_window.as_ref().is_some_and(awaits_note);
-        let (epoch, has_later_page) = (self.epoch, Cell::from_mut(&mut self.has_later_page));
-        has_later_page.set(false);
-        let may_leave = |page: &Page, way| {
-            let (is_ready, is_later) = (is_ready(page, way), joins_others && page.epoch > epoch);
-            has_later_page.update(|has| has || (is_ready && is_later));
-            is_ready && !is_later
-        };
-        let mut pick = |(_, lane): (&String, &mut Lane)| {
-            (!holds_backlogs || !lane.has_backlog())
-                .then(|| lane.next(now_ms, most, room, deliveries, may_leave, lets))?
-        };
-        let kept = std::mem::take(&mut self.keeps_turn).then_some((Included(turn), Included(turn)));
-        let (pages, is_kept) = kept
-            .map(|rules| (rules, true))
-            .into_iter()
-            .chain(after(turn).map(|rules| (rules, false)))
-            .find_map(|(rules, is_kept)| {
-                Some((self.lanes.range_mut::<str, _>(rules).find_map(&mut pick)?, is_kept))
-            })?;
-        self.has_kept_turn = is_kept;
-        pages[0].alert.rule().clone_into(&mut self.turn);
-        pages.iter().for_each(|page| self.raise_to(page.epoch));
-        if self.open == 0 {
-            self.open_epoch = self.epoch;
-        }
-        self.open += pages.len();
-        Some(pages.into_iter().map(|page| Page { epoch: self.open_epoch, ..page }).collect())
+        None
     }
 
-    /// Takes in what became of the pages that [`Self::next`] gave.
-    pub fn settle(&mut self, now_ms: u64, pages: &[Page], outcome: Outcome) {
-        let (page, mut numbers) = (&pages[0], pages.iter().map(|page| page.number));
-        self.open = self.open.saturating_sub(pages.len());
-        self.given_up.extend(numbers.clone().filter(|_| outcome == Outcome::TimedOut));
-        self.needs_later_epoch |= outcome == Outcome::Taken && numbers.any(|it| self.given_up.contains(&it));
-        if self.open == 0 {
-            (self.given_up, self.needs_later_epoch) = Default::default();
+    fn note_storm(&self, book: &mut Book, unix_ms: u64, rule: &str) {
+        let shelf = &book.shelves[rule];
+        let waiting = (shelf.open_incidents(0) & &shelf.accounts[&self.receiver].unheard).len();
+        let Capacity { batch, concurrency } = self.capacity;
+        let needed_ms = waiting * self.took_ms.iter().min().unwrap_or(&1) / concurrency as u64;
+        let are_late = batch == 1 && waiting >= GROUPS_MIN as u64 && needed_ms > PROMISE_MS;
+        summaries::note_storm(book, unix_ms, rule, &self.receiver, waiting, are_late);
+    }
+
+    fn begin(&mut self, book: &mut Book, now_ms: u64, rule: String, events: &[Pick]) -> (u64, Vec<Page>) {
+        if self.open.is_empty() {
+            let own = events.iter().map(|(_, event)| book.shelves[&rule].order(*event).0).max();
+            // Requests that leave side by side take an epoch that does for all that wait.
+            self.epoch = self.epoch.max(own.filter(|_| self.capacity.concurrency == 1).unwrap_or(book.epoch));
         }
-        for Page { alert, .. } in pages.iter().filter(|_| outcome == Outcome::Taken) {
-            self.deliveries += 1;
-            self.unrecorded
-                .entry(alert.rule().to_owned())
-                .or_default()
-                .insert(alert.subject().clone(), self.deliveries);
+        let page = |(_, it): &Pick| Some(Page::of(*it, self.epoch, Arc::new(book.alert(&rule, *it)?)));
+        let pages = events.iter().filter_map(page).collect();
+        let tried = &mut book.account(&rule, &self.receiver).tried;
+        let events = events.iter().map(|&(of, it)| (of, it, it.is_end || !tried.insert(it.id))).collect();
+        self.turn.clone_from(&rule);
+        self.requests += 1;
+        self.open.insert(self.requests, Request { rule, events, left_ms: now_ms });
+        (self.requests, pages)
+    }
+
+    /// Takes in what became of a request. The next note to be made has the number `note`.
+    pub fn settle(&mut self, book: &mut Book, now_ms: u64, request: u64, outcome: Outcome, note: u64) {
+        let Some(Request { rule, events, left_ms }) = self.open.remove(&request) else { return };
+        let (lane, account) =
+            (self.lanes.entry(rule.clone()).or_default(), book.account(&rule, &self.receiver));
+        if outcome == Outcome::TimedOut {
+            self.given_up.extend(events.iter().map(|(subject, event, _)| (*subject, *event)));
+        } else {
+            let connecting_ms = if self.took_ms.is_empty() { CONNECTING_MS } else { 0 };
+            self.took_ms.truncate(ANSWERS_KEPT - 1);
+            self.took_ms.push_front((now_ms - left_ms).saturating_sub(connecting_ms).max(1));
         }
-        if outcome == Outcome::Taken && self.lanes.get(page.alert.rule()).is_some_and(Lane::awaits_receiver) {
-            self.lanes.values_mut().for_each(|lane| lane.end_pause(now_ms));
+        self.given_up.retain(|_| !self.open.is_empty());
+        if outcome == Outcome::Taken {
+            for (subject, event, _) in events {
+                account.acknowledge(event);
+                lane.note_taken(subject, note);
+                self.deliveries += 1;
+            }
+            self.due_ms = 0;
+            return;
         }
-        if let Some(lane) = self.lanes.get_mut(page.alert.rule()) {
-            lane.settle(now_ms, pages, outcome, self.deliveries);
-            // The sooner a later page follows, the less likely it is that the receiver comes back in between.
-            page.alert.rule().clone_into(&mut self.turn);
-            self.keeps_turn =
-                lane.has_oldest_just_failed() && !self.has_kept_turn && outcome != Outcome::TimedOut;
+        for (_, event, was_tried) in &events {
+            (matches!(outcome, Outcome::Refused(_)) && !was_tried).then(|| account.tried.remove(event.id));
+        }
+        lane.note_failure(now_ms, &Vec::from_iter(events.iter().map(|it| it.0)), outcome, self.deliveries);
+        if outcome == Outcome::Unavailable {
+            self.due_ms = now_ms + UNAVAILABLE_PAUSE_MS;
         }
     }
 
-    pub fn remove(&mut self, number: u64) {
-        self.lanes.values_mut().for_each(|lane| lane.remove(number));
-    }
-
-    /// Chooses the window for the next note, once the last is stored. False if no note is called for.
-    pub fn plan(&mut self, last_number: u64) -> bool {
-        if self.window.is_full() {
-            self.lanes.values_mut().for_each(Lane::give_up_stuck_doubts);
+    /// Has a note expect tries of the pages that are next in line, so that they need not wait for another.
+    pub fn reserve(&mut self, book: &Book, cells: &mut Cells) {
+        let most = (RESERVED_REQUESTS * self.capacity.batch * self.capacity.concurrency).min(RESERVED_MAX);
+        self.needs_note = false;
+        for (rule, saved) in &mut cells.rules {
+            if let Some(account) = saved.accounts.get_mut(&self.receiver).filter(|it| !it.unheard.is_empty())
+            {
+                let (shelf, lane) = (&book.shelves[rule], self.lanes.entry(rule.clone()).or_default());
+                lane.refresh(shelf, account);
+                account.tried |= lane.upcoming(shelf, account, most);
+            }
         }
-        let doubted =
-            self.lanes.values().flat_map(Lane::doubted).chain(self.unloaded.iter().map(|it| (*it, 0)));
-        let spent = doubted.clone().map(|(_, since)| self.deliveries - since).max().unwrap_or(0);
-        let lanes = after(&self.turn).into_iter().flat_map(|rules| self.lanes.range::<str, _>(rules));
-        let lanes = Vec::from_iter(lanes.map(|(_, lane)| lane).filter(|lane| lane.len() > 0));
-        let heads = lanes.iter().filter_map(|lane| Some(lane.in_order().next()?.number));
-        // A storm of up to a whole window must not come to wait for this note.
-        let first = heads.chain(lanes.iter().flat_map(|lane| lane.numbers_in(self.window.fresh())));
-        let upcoming = lanes.iter().map(|lane| lane.upcoming()).collect();
-        let next = self.window.next(doubted.map(|(number, _)| number), spent, first, upcoming, last_number);
-        let is_due = !self.unrecorded.is_empty() || self.window.is_outgrown_by(&next);
-        self.next_window = is_due.then_some(next);
-        is_due
     }
 
-    pub fn progress(&self, lineage: u64) -> Progress {
-        let rules = self.lanes.iter().map(|(rule, lane)| {
-            let stored = self.of_crowded.get(rule);
-            (rule.clone(), stored.map_or_else(|| lane.progress(), |stored| lane.progress_after(stored)))
+    pub fn note_saved(&mut self, book: &Book, note: u64) {
+        self.lanes.retain(|rule, lane| {
+            let cell =
+                book.shelves.get(rule).and_then(|shelf| Some((shelf, shelf.accounts.get(&self.receiver)?)));
+            lane.note_saved(note, cell);
+            !lane.is_idle() || cell.is_some_and(|(_, account)| !account.unsettled.is_empty())
         });
-        Progress {
-            lineage,
-            epoch: self.epoch,
-            rules: rules.collect(),
-            window: Some(self.next_window.as_ref().unwrap_or(&self.window).clone()),
-            deliveries: self.deliveries,
-        }
-    }
-
-    /// The store has the progress as of so many `deliveries`, with its window.
-    pub fn recorded(&mut self, deliveries: u64) {
-        if let Some(window) = self.next_window.take() {
-            self.window = window;
-        }
-        self.unrecorded.retain(|_, of_rule| {
-            of_rule.retain(|_, count| *count > deliveries);
-            !of_rule.is_empty()
-        });
-    }
-
-    /// Carries on from an earlier leader's progress. That one may also have delivered pages without recording them.
-    /// Pages keep their numbers in a new `lineage`, so the window holds there too.
-    pub fn resume(&mut self, stored: &Progress, lineage: u64) {
-        let progress = Some(stored).filter(|it| it.lineage == lineage);
-        let saved = self.lanes.values().flat_map(Lane::pages).map(|page| page.epoch).max();
-        self.raise_to(progress.map(|it| it.epoch).max(saved).unwrap_or_default());
-        for (rule, lane) in &mut self.lanes {
-            lane.resume(progress.and_then(|it| it.rules.get(rule)));
-        }
-        if let Some(window) = stored.window.clone().or_else(|| progress.map(|_| self.first_in_turns())) {
-            (self.deliveries, self.window) = (window.spent, window);
-        }
-        self.lanes.values_mut().for_each(|lane| lane.doubt(&self.window));
-    }
-
-    /// What a leader may have sent whose notes have no window.
-    fn first_in_turns(&self) -> Window {
-        let firsts = self.lanes.values().flat_map(|lane| lane.pages().take(REMEMBERED).enumerate());
-        let firsts = BTreeSet::from_iter(firsts.map(|(turn, page)| (turn, page.number)));
-        Window::of(firsts.into_iter().take(REMEMBERED).map(|(_, number)| number))
-    }
-
-    /// Keeps only each alert's last page, for a receiver that may have had any of them.
-    pub fn keep_last_pages(&mut self) {
-        self.lanes.values_mut().for_each(Lane::keep_last_pages);
-    }
-}
-
-/// All rules, from the one after this.
-fn after(rule: &str) -> [(Bound<&str>, Bound<&str>); 2] {
-    [(Excluded(rule), Unbounded), (Unbounded, Included(rule))]
-}
-
-impl Progress {
-    /// The highest number of a page that has been tried.
-    pub fn last_page(&self) -> u64 {
-        self.rules.values().map(LaneProgress::last_page).max().unwrap_or(0)
     }
 }

@@ -11,9 +11,9 @@ fn pages_of(steps: &[&str]) -> Vec<String> {
         story.catch_up(at_s);
     }
     story
-        .waiting(RECEIVER)
+        .waiting(&receiver())
         .iter()
-        .map(|it| format!("{} {}", describe(it), &it.alert.labels["incident"]))
+        .map(|it| format!("{} {}", describe(&it.alert), &it.alert.labels["incident"]))
         .collect()
 }
 
@@ -40,31 +40,12 @@ fn an_incident_that_replaces_a_held_one_pages_before_that_resolves() {
 }
 
 #[test]
-fn an_incident_from_a_backup_pages_again_only_if_it_is_found_to_go_on() {
-    assert_eq!(pages_of(&["firing", "unknown", "safe"]), ["+narrow 1", "-narrow 1"]);
-    assert_eq!(pages_of(&["firing", "unknown", "firing", "firing"]), ["+narrow 1", "+narrow 1"]);
-}
-
-#[test]
-fn a_page_stays_open_until_the_incident_that_replaces_it_is_announced_or_over() {
-    for (step, first) in [("replaced", "+narrow"), ("firing", "+narrow"), ("safe", "-narrow")] {
-        let mut story = Story::new("");
-        story.expect(0, "firing", &["+narrow"]);
-        ["replaced", "unknown"].into_iter().for_each(|step| story.store(1, step));
-        story.news.changes.remove(1);
-        story.expect(1, "", &[]);
-        assert_eq!(story.at(2, Some(step))[0], first);
-        assert_eq!(story.paging.open_pages("narrow").count(), usize::from(step != "safe"));
-    }
-}
-
-#[test]
 fn a_held_page_keeps_its_evidence_and_says_which_site_it_waits_for() {
     let mut story = Story::new("");
     story.expect(0, "firing", &["+narrow"]);
     story.expect(1, "held", &[]);
     let Evidence { value, waiting, incomplete, .. } = story.first_alert().evidence.clone();
-    assert_eq!((value, incomplete.as_deref()), (Some(0.25), Some("MissingSites")));
+    assert_eq!((value, incomplete.as_deref()), (Some(0.25), Some("oslo is missing")));
     let waiting = waiting.unwrap();
     assert!(
         waiting.contains("data from oslo.") && waiting.ends_with("maintenance oslo --for 2h"),
@@ -79,7 +60,7 @@ fn a_held_page_keeps_its_evidence_and_says_which_site_it_waits_for() {
 fn a_finding_that_opens_no_incident_pages_nobody() {
     let mut story = Story::new("");
     story.store(0, "partly-across");
-    Arc::make_mut(&mut story.news.changes[0]).incident = None;
+    story.news.changes[0].incident = None;
     story.expect(0, "", &[]);
 }
 
@@ -226,4 +207,33 @@ fn a_rule_that_is_added_gets_no_ticket_for_ten_seconds_whatever_it_lacks() {
     (story.news.stored.rules.set, story.reason) = (added, Some(Reason::Undefined(Undefined::TooFewRecords)));
     [5, 14].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
     story.expect(15, "", &["+SafezoneUncertain"]);
+}
+
+#[test]
+fn a_crossing_that_may_not_page_yet_is_a_ticket_which_outlasts_a_takeover() {
+    let mut story = Story::new("labels = { team = 'edge' }");
+    story.is_unconfirmed = true;
+    story.expect(0, "", &["+SafezoneUnconfirmed"]);
+    let Alert { kind, labels, .. } = story.first_alert();
+    assert_eq!(
+        (serde_json::json!(kind), &labels["rule"], &labels["team"]),
+        ("unconfirmed".into(), "narrow", "edge")
+    );
+    story = story.successor(1);
+    story.has_statuses = false;
+    story.expect(1, "", &[]);
+    story.has_statuses = true;
+    story.expect(2, "partly-across", &["+narrow", "-SafezoneUnconfirmed"]);
+}
+
+#[test]
+fn a_series_gives_its_page_those_of_its_labels_that_the_rule_has_not_taken() {
+    let config = "fields.__series__.type = 'string'\n[[rule]]\nname = 'errors'\nvalue = 'count()'\nabove = 1\nby = ['__series__']\n\
+                  labels = { alertname = 'E', team = 'x' }";
+    let (set, group) = (
+        RuleSet::parse(config).unwrap(),
+        Group([("__series__".into(), r#"{job="api", rule="r", team="y"}"#.into())].into()),
+    );
+    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, &BTreeMap::new(), None);
+    assert_eq!(["alertname", "job", "team", "rule"].map(|name| &labels[name]), ["E", "api", "x", "errors"]);
 }

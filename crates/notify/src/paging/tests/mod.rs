@@ -1,15 +1,8 @@
-mod adoption;
-mod alertmanager;
-mod backups;
-mod failovers;
-mod floods;
+mod cells;
 mod incidents;
-mod lacks;
 mod pace;
 mod random;
-mod refusals;
-mod repeats;
-mod side_by_side;
+mod restores;
 mod sources;
 mod turns;
 mod upgrade;
@@ -19,11 +12,12 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use itertools::Itertools;
 use proptest::prelude::*;
 use safezone_protocol::store::{AlertState, Fleet, Maintenance, Rules, Stored};
 use safezone_protocol::{
-    AlertId, Caveat, Change, CoordinatorId, Cut, Decision, Group, Incident, InputHealth, Mode, Phase,
-    RecentInput, RuleView, SiteView, Status, Term, Tick, View,
+    AlertId, Caveat, Change, CoordinatorId, Cut, Decision, Group, Incident, InputHealth, Mode, Phase, Reason,
+    RecentInput, RuleView, SiteId, SiteView, Status, Term, Tick, View,
 };
 use safezone_rules::RuleSet;
 use safezone_zones::Undefined;
@@ -32,7 +26,15 @@ use super::*;
 use crate::troubles::Inspector;
 use crate::{Evidence, Health, Kind, NotifyArgs, labels};
 
-const RECEIVER: &str = "pager";
+fn takeover(now_s: u64) -> Takeover {
+    let webhooks = vec![("http://pager/".parse().unwrap(), Capacity { batch: 1, concurrency: 1 })];
+    Takeover { now_ms: now_s * 1000, webhooks, ..Takeover::default() }
+}
+
+/// The name of that webhook's cells.
+fn receiver() -> String {
+    crate::fingerprint::fingerprint("http://pager/")
+}
 
 fn rules(rule_tail: &str) -> Arc<RuleSet> {
     let fields = "[fields]\norigin = { type = \"category\", values = [\"east\", \"west\"] }\nkey = { type = \"string\" }";
@@ -52,7 +54,7 @@ fn status(status_name: &str) -> Status {
     match status_name {
         "safe" => Status::Safe(decision(false)),
         "firing" | "replaced-with-all" => Status::Firing(decision(true)),
-        "uncertain" | "unknown" => uncertain(None),
+        "uncertain" => uncertain(None),
         "partly-safe" | "held" | "partly-over" => uncertain(Some(decision(false))),
         "partly-across" | "replaced" => uncertain(Some(decision(true))),
         _ => panic!("no such status: {status_name}"),
@@ -61,7 +63,7 @@ fn status(status_name: &str) -> Status {
 
 /// Stores an alert's next change with its state, as a leader would. An incident opens at a finding that is across, and ends at SAFE,
 /// unless the `step` says otherwise.
-fn commit(stored: &mut Stored, id: AlertId, at_unix_ms: u64, status: Status, step: &str) -> Arc<Change> {
+fn commit(stored: &mut Stored, id: AlertId, at_unix_ms: u64, status: Status, step: &str) -> Change {
     stored.epoch.0 += 1;
     let live = stored.alerts.get(&id).and_then(|state| state.incident);
     let new = Incident { id: stored.epoch, started_at_unix_ms: at_unix_ms, ..Incident::opening_at(Tick(0)) };
@@ -69,7 +71,6 @@ fn commit(stored: &mut Stored, id: AlertId, at_unix_ms: u64, status: Status, ste
     let incident = match step {
         "replaced" | "replaced-with-all" => Some(new),
         "held" => in_phase(Phase::Held),
-        "unknown" => in_phase(Phase::Unknown),
         _ if step == "partly-over" || matches!(status, Status::Safe(_)) => in_phase(Phase::Ended),
         _ if status.decision().is_some_and(|it| it.across) => in_phase(Phase::Open).or(Some(new)),
         _ => live,
@@ -79,7 +80,7 @@ fn commit(stored: &mut Stored, id: AlertId, at_unix_ms: u64, status: Status, ste
     let state = incident.filter(|it| it.is_live()).map(|_| AlertState { incident, ..AlertState::default() });
     stored.update_alerts([(id.clone(), state)]);
     let (AlertId { rule, group }, holders) = (id, Vec::from_iter((step == "held").then_some(SiteId(0))));
-    Arc::new(Change {
+    Change {
         epoch: stored.epoch,
         rule,
         group,
@@ -89,17 +90,36 @@ fn commit(stored: &mut Stored, id: AlertId, at_unix_ms: u64, status: Status, ste
         incident,
         holders,
         scopes: Vec::new(),
-    })
+    }
 }
 
 fn key(value: &str) -> Group {
     Group([("key".into(), value.into())].into())
 }
 
+/// All that a store has had.
+#[derive(Clone)]
+struct History {
+    stored: Stored,
+    changes: Vec<Change>,
+}
+
+impl History {
+    fn read(&self) -> News {
+        News {
+            stored: self.stored.clone(),
+            changes: self.changes.iter().cloned().map_into().collect(),
+            has_gap: false,
+        }
+    }
+}
+
 /// A leader and its store, in seconds.
 struct Story {
     paging: PagingState,
-    news: News,
+    news: History,
+    /// The last page that has left.
+    last: Option<Arc<Alert>>,
     inspector: Inspector,
     /// How the leader sees the one site, and why it finds the rules UNCERTAIN.
     oslo: SiteView,
@@ -107,6 +127,7 @@ struct Story {
     blind_rules: BTreeMap<String, Reason>,
     /// Whether the view has the rules.
     has_statuses: bool,
+    is_unconfirmed: bool,
     too_far_apart: Option<String>,
     lagging_sources: Vec<crate::LaggingSource>,
 }
@@ -114,7 +135,7 @@ struct Story {
 impl Story {
     fn new(rule_tail: &str) -> Self {
         let mut paging = PagingState::default();
-        paging.set_receivers([RECEIVER]);
+        paging.take_over(takeover(0));
         let fleet = Arc::new(Fleet::of(["oslo".to_owned()]));
         let stored = Stored::new(Rules { version: 1, set: rules(rule_tail) }, fleet);
         let args =
@@ -137,12 +158,14 @@ impl Story {
         };
         Self {
             paging,
-            news: News { stored, changes: Vec::new(), has_gap: false },
+            news: History { stored, changes: Vec::new() },
+            last: None,
             inspector: Inspector::new(&args),
             oslo,
             reason: None,
             blind_rules: BTreeMap::new(),
             has_statuses: true,
+            is_unconfirmed: false,
             too_far_apart: None,
             lagging_sources: Vec::new(),
         }
@@ -150,10 +173,14 @@ impl Story {
 
     /// A new leader, which starts from what this one would save.
     fn successor(&self, now_s: u64) -> Self {
-        let saved = serde_json::to_string(&self.paging.save(now_s * 1000, Term(0)).arrange()).unwrap();
-        let saved: Saved = serde_json::from_str(&saved).unwrap();
-        let paging =
-            PagingState::restore(Book::default(), saved, Default::default(), &BTreeMap::new(), |_| true);
+        let (mut last, mut paging) = (self.paging.clone(), PagingState::new("ours".into(), true));
+        last.step_down();
+        let Notes { cells, writing } = last.notes().unwrap();
+        let (cells, writing) =
+            serde_json::from_str(&serde_json::to_string(&(cells, writing)).unwrap()).unwrap();
+        paging.follow(Notes { cells, writing });
+        paging.catch_up(now_s * 1000, self.news.read());
+        paging.take_over(takeover(now_s));
         Self {
             paging,
             news: self.news.clone(),
@@ -182,7 +209,7 @@ impl Story {
 
     fn catch_up(&mut self, now_s: u64) {
         let explain = |reason: &Reason, _: &[SiteId]| format!("{reason:?}");
-        self.paging.catch_up(now_s * 1000, &self.news, explain);
+        self.paging.catch_up(now_s * 1000, self.news.read());
         let live = |rule: &safezone_rules::Rule| RuleView {
             reasons: Vec::new(),
             name: rule.name.clone(),
@@ -196,7 +223,7 @@ impl Story {
             exact: None,
             estimate: None,
             mode: Mode::Zone,
-            unconfirmed: false,
+            unconfirmed: self.is_unconfirmed,
             handover: None,
         };
         let view = View {
@@ -238,9 +265,10 @@ impl Story {
             self.store(now_s, status_name);
         }
         self.catch_up(now_s);
-        let pages = self.waiting(RECEIVER);
-        pages.iter().for_each(|page| self.paging.delivered(RECEIVER, page.number));
-        pages.iter().map(describe).collect()
+        let pages = self.waiting(&receiver());
+        pages.iter().for_each(|page| self.paging.delivered(&receiver(), page.number));
+        self.last = pages.last().map(|page| page.alert.clone()).or(self.last.take());
+        pages.iter().map(|page| describe(&page.alert)).collect()
     }
 
     #[track_caller]
@@ -248,12 +276,20 @@ impl Story {
         assert_eq!(self.at(now_s, Some(status_name).filter(|status_name| !status_name.is_empty())), pages);
     }
 
-    fn first_alert(&self) -> &Alert {
-        self.paging.alerts().next().unwrap()
+    fn open_alerts(&self) -> impl Iterator<Item = Alert> {
+        let book = &self.paging.book;
+        book.shelves.iter().flat_map(move |(rule, it)| {
+            it.open.iter().filter_map(move |id| book.alert(rule, Event { id, is_end: false }))
+        })
+    }
+
+    /// The first that is open, or else the last page.
+    fn first_alert(&self) -> Alert {
+        self.open_alerts().next().or(self.last.as_deref().cloned()).unwrap()
     }
 }
 
-fn describe(Page { alert, .. }: &Page) -> String {
+fn describe(alert: &Alert) -> String {
     let subject = ["key", "site"].iter().find_map(|name| alert.labels.get(name));
     let subject = subject.map_or(String::new(), |subject| format!(" {subject}"));
     format!("{}{}{subject}", if alert.is_firing() { '+' } else { '-' }, &alert.labels["alertname"])
@@ -310,24 +346,6 @@ fn a_key_cannot_replace_a_label_of_its_rule_or_garble_a_summary() {
 }
 
 #[test]
-fn a_group_that_the_leader_has_forgotten_resolves_once_its_rule_is_certain() {
-    let mut story = Story::new("by = ['key']");
-    story.store_group(0, "acme", "firing");
-    story.expect(0, "firing", &["+narrow acme"]);
-    story.expect(1, "firing", &[]);
-    story.news.stored.rules.set = rules("by = ['key']\nmin_records = 7");
-    story.expect(2, "firing", &[]);
-    story.news.stored.alerts = Default::default();
-    story = story.successor(3);
-    story.expect(3, "uncertain", &[]);
-    story.expect(4, "partly-safe", &[]);
-    // The missing site is back, and may have yet to be sent its failing records.
-    story.expect(5, "safe", &[]);
-    story.expect(8, "", &[]);
-    story.expect(9, "", &["-narrow acme"]);
-}
-
-#[test]
 fn a_group_that_recovers_while_its_rule_is_blind_stays_open_when_another_fires() {
     let mut story = Story::new("by = ['key']");
     story.store_group(0, "acme", "firing");
@@ -351,7 +369,7 @@ fn a_region_that_recovers_while_it_is_blind_stays_open_when_another_fires() {
     let is_open = |story: &mut Story, at_s, changes: Vec<(Group, Status)>| {
         changes.into_iter().for_each(|(group, status)| story.store_change(at_s, group, status));
         story.catch_up(at_s);
-        story.paging.alerts().any(|alert| alert.is_firing())
+        story.open_alerts().next().is_some()
     };
     assert!(is_open(&mut story, 0, vec![(region("eu"), status("firing"))]));
     assert!(is_open(&mut story, 1, vec![(region("eu"), blind), (Group::default(), status("firing"))]));
@@ -413,18 +431,6 @@ fn another_sites_absence_neither_hides_a_faulty_site_nor_closes_a_rules_ticket()
     story.expect(60, "", &["+SafezoneSiteFaulty oslo"]);
     story.reason = None;
     story.expect(61, "", &["-SafezoneUncertain"]);
-}
-
-#[test]
-fn an_alert_that_the_store_has_forgotten_is_not_at_rest_while_its_rule_waits_out_its_for() {
-    let mut story = Story::new("for = '1m'");
-    story.expect(0, "safe", &[]);
-    let labels =
-        labels::of_rule(Kind::Crossing, &rules("").rules()[0], &Group::default(), &BTreeMap::new(), None);
-    assert_eq!(story.paging.fate_of(&labels, None, false, &story.news.stored), Fate::Over);
-    let id = AlertId { rule: "narrow".into(), group: Group::default() };
-    story.news.stored.update_alerts([(id, Some(AlertState::default()))]);
-    assert_eq!(story.paging.fate_of(&labels, None, false, &story.news.stored), Fate::MayGoOn);
 }
 
 #[test]
@@ -567,7 +573,7 @@ fn input_that_stops_or_is_turned_away_is_an_alert_but_a_stray_bad_record_is_not(
     report(10, 10, 0, &[]);
     report(20, 11_000, 0, &["+SafezoneRecordsRejected oslo"]);
     report(317, 11_000, 299, &[]);
-    report(320, 0, 300, &["+SafezoneInputStopped oslo", "-SafezoneRecordsRejected oslo"]);
+    report(320, 0, 300, &["-SafezoneRecordsRejected oslo", "+SafezoneInputStopped oslo"]);
     report(330, 0, 0, &["-SafezoneInputStopped oslo"]);
 }
 
@@ -634,16 +640,6 @@ fn a_site_whose_records_are_all_late_is_not_said_to_get_none() {
 }
 
 #[test]
-fn after_an_outage_an_alert_is_paged_once_more_when_it_is_found_to_hold() {
-    let mut story = Story::new("");
-    story.expect(0, "firing", &["+narrow"]);
-    story.paging.doubt_before(Epoch(2));
-    story.expect(10, "uncertain", &[]);
-    story.expect(11, "firing", &["+narrow"]);
-    story.expect(12, "firing", &[]);
-}
-
-#[test]
 fn an_alert_keeps_its_labels_through_an_edit_and_resolves_if_its_rule_is_removed() {
     let mut story = Story::new("");
     story.expect(0, "firing", &["+narrow"]);
@@ -656,7 +652,7 @@ fn an_alert_keeps_its_labels_through_an_edit_and_resolves_if_its_rule_is_removed
     );
     story.expect(2, "safe", &["-narrow"]);
     story.expect(3, "firing", &["+narrow"]);
-    assert!(story.paging.alerts().any(|alert| alert.is_firing() && &alert.labels["team"] == "edge"));
+    assert!(story.open_alerts().any(|alert| &alert.labels["team"] == "edge"));
     story = story.successor(4);
     story.news.stored.rules.set =
         Arc::new(RuleSet::parse(&rules("").source().replace("narrow", "other")).unwrap());
@@ -677,34 +673,7 @@ fn a_silence_matches_the_open_page_and_the_next_although_labels_are_edited() {
     let form = crate::Silences::new(&args, "").form_url(rule, &Group::default()).unwrap();
     let (_, filter) = form_urlencoded::parse(form.as_bytes()).next().unwrap();
     assert_eq!(filter, r#"{rule="narrow",safezone_fleet="ours"}"#);
-    assert_eq!(args.links(Vec::new()).silence(story.first_alert()), Some(form));
-}
-
-#[test]
-fn a_new_receiver_is_told_what_fires_and_not_the_history() {
-    let mut story = Story::new("");
-    for (at_s, status_name) in (0..).zip(["firing", "safe", "firing"]) {
-        story.at(at_s, Some(status_name));
-    }
-    story.paging.set_receivers([RECEIVER, "new"]);
-    assert_eq!(story.waiting("new").iter().map(describe).collect::<Vec<_>>(), ["+narrow"]);
-    story.expect(3, "", &[]);
-}
-
-#[test]
-fn a_page_from_an_old_disk_does_not_take_the_epoch_back() {
-    let mut story = Story::new("");
-    story.store(0, "firing");
-    story.catch_up(0);
-    let mut old_disk = story.successor(0);
-    story.expect(1, "safe", &["+narrow", "-narrow"]);
-
-    old_disk.store(2, "safe");
-    let restated = Epoch(Epoch::start_of(Term(1)).0 + 1);
-    Arc::make_mut(&mut old_disk.news.changes[1]).epoch = restated;
-    old_disk.catch_up(2);
-    let epochs: Vec<_> = old_disk.waiting(RECEIVER).iter().map(|page| page.epoch).collect();
-    assert_eq!(epochs, [restated; 2]);
+    assert_eq!(args.links(Vec::new()).silence(&story.first_alert()), Some(form));
 }
 
 #[test]
@@ -717,21 +686,11 @@ fn ten_thousand_groups_that_fire_and_resolve_before_any_page_leaves_lose_none() 
     assert_eq!(story.successor(0).at(0, None).len(), 20_000);
 }
 
-#[test]
-fn a_dead_receivers_pages_are_bounded_and_still_end_right() {
-    let mut story = Story::new("");
-    story.store(0, "firing");
-    (0..Bounds::default().pages + 10_000).for_each(|nth| story.store(1, ["safe", "firing"][nth % 2]));
-    let pages = story.at(1, None);
-    assert!(pages.len() < Bounds::default().pages && pages.len() % 2 == 1);
-    assert!(pages.iter().eq(["+narrow", "-narrow"].iter().cycle().take(pages.len())));
-}
-
 proptest! {
     #[test]
     fn a_new_leader_that_replays_from_any_saved_state_pages_as_the_old_one_would_have(
         status_names in prop::collection::vec(
-            prop::sample::select(&["safe", "firing", "uncertain", "partly-safe", "partly-across", "partly-over", "held", "replaced", "unknown"][..]),
+            prop::sample::select(&["safe", "firing", "uncertain", "partly-safe", "partly-across", "partly-over", "held", "replaced"][..]),
             1..40,
         ),
         saved_after in any::<prop::sample::Index>(),
@@ -746,6 +705,44 @@ proptest! {
         }
         new.news = old.news.clone();
         new.catch_up(40);
-        prop_assert_eq!(new.paging.save(40_000, Term(0)).arrange(), old.paging.save(40_000, Term(0)).arrange());
+        let words = |story: &Story| story.waiting(&receiver()).into_iter().map(|it| Alert { fleet: None, ..Alert::clone(&it.alert) }).collect_vec();
+        prop_assert_eq!(words(&new), words(&old));
     }
+}
+
+/// A rule is UNCERTAIN for this reason, but for a site's absence from 15 to 18 s, in which a new leader begins.
+fn with_a_site_away_at_a_takeover(reason: Reason) -> Story {
+    let mut story = Story::new("uncertain_for = '20s'");
+    story.reason = Some(reason.clone());
+    story.expect(0, "", &[]);
+    story = story.successor(15);
+    story.reason = Some(Reason::MissingSites);
+    [15, 16].into_iter().for_each(|at_s| story.expect(at_s, "", &[]));
+    story.reason = Some(reason);
+    story.expect(18, "", &[]);
+    story
+}
+
+#[test]
+fn a_site_that_is_away_at_a_takeover_does_not_restart_the_wait_of_an_uncertain_rule() {
+    let mut story = with_a_site_away_at_a_takeover(Reason::Undefined(Undefined::TooFewRecords));
+    story.expect(20, "", &["+SafezoneUncertain"]);
+}
+
+#[test]
+fn a_site_that_is_away_at_a_takeover_still_restarts_the_wait_for_a_window_to_fill() {
+    let mut story = with_a_site_away_at_a_takeover(Reason::Incomplete(SiteId(0), Caveat::Filling));
+    story.expect(37, "", &[]);
+    story.expect(38, "", &["+SafezoneUncertain"]);
+}
+
+#[test]
+fn a_group_resolves_although_the_history_has_forgotten_its_recovery() {
+    let mut story = Story::new("by = ['key']");
+    ["acme", "bolt"].into_iter().for_each(|key| story.store_group(0, key, "firing"));
+    story.expect(0, "", &["+narrow acme", "+narrow bolt"]);
+    story.store_group(1, "acme", "safe");
+    story.news.changes.pop();
+    story.news.stored.term = Term(1);
+    story.expect(2, "", &["-narrow acme"]);
 }

@@ -1,153 +1,167 @@
-//! New incidents, the ends of open ones and a backlog take turns.
+//! In which order, and how many at a time, pages leave for a webhook.
 
-use super::world::{Answer, World};
+use std::collections::BTreeSet;
+
+use safezone_rules::table::Table;
+
+use super::world::{Answer, DOWN, REFUSES, World, alert_id, always};
 use super::*;
 
-/// The next pages that the webhook takes, once all are saved.
-fn next_pages(world: &mut World, count: usize) -> Vec<String> {
-    world.catch_up();
-    world.land(world.checkpoint());
-    world.save_progress();
-    assert!((0..count).all(|_| world.deliver(|_| Answer::Takes)));
-    world.heard[world.heard.len() - count..].iter().map(describe).collect()
-}
-
 #[test]
-fn a_customer_that_changes_in_one_cut_with_a_flood_pages_and_resolves_before_it() {
-    let mut world = World::new(Bounds::default());
-    world.commit_together("keyed", 0..1000);
-    next_pages(&mut world, 300);
-    world.commit_together("keyed", 1000..2000);
-    (1000..2000).for_each(|key| world.weigh(key, if key == 1500 { 90 } else { 1 + key as i128 % 3 }));
-    assert_eq!(next_pages(&mut world, 3), ["+keyed 1500", "+keyed 300", "+keyed 301"]);
-    world.commit_together("keyed", 0..2000);
-    world.weigh(1500, 90);
-    assert_eq!(next_pages(&mut world, 1), ["-keyed 1500"]);
-}
-
-/// See journal/bugs/resolution-waits-behind-a-flood.md.
-#[test]
-#[should_panic(expected = "it waits for the flood")]
-fn a_silent_customer_resolves_before_the_backlog_of_a_flood_that_is_forgotten_with_it() {
-    let mut world = World::new(Bounds::default());
-    (0..2).for_each(|_| world.commit_together("keyed", 0..1000));
-    let pages = Vec::from_iter((0..9).flat_map(|_| next_pages(&mut world, 100)));
-    let has = |page: &str| pages.iter().any(|it| it == page);
-    assert!(has("+keyed 300"));
-    assert!(has("-keyed 300"), "it waits for the flood");
-}
-
-#[test]
-fn neither_new_incidents_nor_a_mass_recovery_nor_a_storm_keep_the_others_from_a_webhook() {
-    let mut world = World::new(Bounds::default());
-    world.commit_together("keyed", 0..1000);
-    next_pages(&mut world, 300);
-    world.commit_together("keyed", 0..300);
-    world.turn("keyed", 1000..1010);
-    let turns = ["+keyed 1009", "-keyed 0", "+keyed 300", "+keyed 1008", "-keyed 1", "+keyed 301"];
-    assert_eq!(next_pages(&mut world, 6), turns);
-}
-
-/// Alertmanager takes one request, a second after the last. Gives what that says of the first key.
-fn request(world: &mut World) -> Option<bool> {
-    world.now_ms += 1000;
-    let feed = world.paging.feed();
-    let alerts = feed.next(0, world.now_ms).unwrap();
-    feed.note_answer(0, world.now_ms, &alerts, true);
-    world.land(world.hearing());
-    alerts.iter().find(|it| &it.group["key"] == "0").map(|it| it.is_firing())
-}
-
-#[test]
-fn an_incident_resolves_at_alertmanager_while_an_earlier_storm_is_still_being_sent_and_no_leader_pages_it_again()
- {
-    let mut world = World::new(Bounds::default());
-    world.commit_together("keyed", 1..5000);
-    world.turn("keyed", 0..1);
-    assert_eq!(request(&mut world), Some(true));
-    world.turn("keyed", 0..1);
-    assert!((0..2).any(|_| request(&mut world) == Some(false)), "its end waits for the storm");
-    world.fail_over();
-    assert!((0..20).all(|_| request(&mut world) != Some(true)));
-}
-
-#[test]
-fn a_new_incident_waits_at_alertmanager_for_no_storm_that_began_just_after_it() {
-    for fails_over in [false, true] {
-        let mut world = World::new(Bounds::default());
-        world.commit("keyed", 0);
-        world.commit_together("keyed", 1..3000);
-        world.catch_up();
-        if fails_over {
-            world.land(world.checkpoint());
-            world.fail_over();
-        }
-        assert_eq!(request(&mut world), Some(true));
-        (0..3).for_each(|_| _ = world.tell_alertmanager(3000));
-        world.commit("keyed", 0);
-        world.commit_together("keyed", 1..3000);
-        world.catch_up();
-        assert_eq!(request(&mut world), Some(false));
-    }
-}
-
-#[test]
-fn a_new_leader_tells_alertmanager_what_is_new_before_most_of_what_it_has_heard() {
-    let mut world = World::new(Bounds::default());
-    world.commit_together("other", 1..3000);
-    world.commit_together("keyed", 400..3000);
-    world.catch_up();
-    world.tell_alertmanager(0);
-    world.commit_together("keyed", 0..300);
-    world.fail_over();
-    let alerts = world.paging.feed().next(0, world.now_ms).unwrap();
-    let is_new = |it: &&Arc<Alert>| it.rule() == "keyed" && it.group["key"].parse::<u32>().unwrap() < 400;
-    assert_eq!((alerts.iter().filter(is_new).count(), alerts.len()), (300, 500));
-}
-
-#[test]
-fn a_new_incident_keeps_its_turn_at_a_webhook_however_many_come_after_it() {
-    let mut world = World::new(Bounds::default());
-    world.commit_together("keyed", 1000..3000);
-    world.turn("keyed", 0..300);
-    let pages = Vec::from_iter((0..6).flat_map(|_| next_pages(&mut world, 100)));
-    assert!(pages.iter().any(|it| it == "+keyed 0"), "it waits for the storm");
-}
-
-/// What the webhook takes while only the small notes are saved.
-fn pages_without_a_checkpoint(world: &mut World) -> Vec<String> {
-    let before = world.heard.len();
-    world.catch_up();
-    world.save_recent();
-    for _ in 0..20 {
-        world.save_progress();
-        world.deliver(|_| Answer::Takes);
-    }
-    world.heard[before..].iter().map(describe).collect()
-}
-
-#[test]
-fn a_keys_second_incident_in_a_storm_waits_for_no_checkpoint() {
-    let mut world = World::new(Bounds::default());
-    world.commit_together("keyed", 1..1500);
-    (0..3).for_each(|_| world.turn("keyed", 0..1));
-    assert_eq!(pages_without_a_checkpoint(&mut world), ["+keyed 0", "-keyed 0", "+keyed 0"]);
-    world.fail_over();
+fn a_storm_leaves_worst_first_behind_its_summary_which_resolves_once_every_group_has_a_page() {
+    let mut world = World::new();
+    world.answer_ms = 200;
+    world.turn("plain", 0..1);
+    world.run(300);
+    world.heard.clear();
+    (0..300).for_each(|nth| world.publish(alert_id("keyed", nth), "firing", nth as i128));
     world.settle();
-    assert_eq!(world.heard.len(), 1502, "a page was lost or repeated");
+    let groups = (0..300).rev().map(|nth| format!("+keyed {nth}"));
+    assert_eq!(
+        world.told(),
+        Vec::from_iter(["+SafezoneStorm".into()].into_iter().chain(groups).chain(["-SafezoneStorm".into()]))
+    );
+    assert_eq!(&world.heard[0].alert.labels["team"], "first");
 }
 
 #[test]
-fn a_new_incident_waits_for_no_checkpoint_although_other_keys_pages_were_given_up() {
-    let mut world = World::new(Bounds { pages: 2000, ..Bounds::default() });
-    for _ in 0..2 {
-        world.land(world.checkpoint());
-        world.commit_together("keyed", 1..1500);
-        world.catch_up();
+fn a_webhook_that_can_take_a_storm_in_time_gets_no_summary() {
+    for (batch, concurrency, keys) in [(1, 1, 250), (1, 8, 2000), (500, 1, 5000)] {
+        let mut world = World::with(Capacity { batch, concurrency }, 50_000);
+        world.turn("keyed", 0..keys);
+        world.run(3000);
+        assert_eq!(world.heard.len(), keys);
+        assert!(world.heard.iter().all(|page| page.alert.kind == Kind::Crossing));
     }
-    world.turn("keyed", 0..2);
-    assert_eq!(pages_without_a_checkpoint(&mut world), ["+keyed 0"]);
-    world.fail_over();
+}
+
+#[test]
+fn a_thousand_pages_of_a_fifth_of_a_second_are_taken_in_time_at_the_declared_concurrency() {
+    let mut world = World::with(Capacity { batch: 1, concurrency: 100 }, 50_000);
+    world.answer_ms = 200;
+    world.turn("keyed", 0..1000);
+    world.run(3000);
+    assert_eq!((world.heard.len(), world.most_open), (1000, 100));
+}
+
+#[test]
+fn a_receiver_with_one_worker_never_has_a_second_page_of_a_storm_queued() {
+    for answer_ms in [10, 200, 1500] {
+        let mut world = World::new();
+        world.answer_ms = answer_ms;
+        world.turn("keyed", 0..200);
+        world.run(20_000);
+        assert_eq!(world.most_open, 1);
+    }
+}
+
+#[test]
+fn another_rules_page_and_a_new_keys_wait_for_one_answer_of_a_storm() {
+    for (concurrency, (rule, page)) in
+        [1, 6].into_iter().cartesian_product([("plain", "+plain"), ("keyed", "+keyed 0")])
+    {
+        let mut world = World::with(Capacity { batch: 1, concurrency }, 50_000);
+        world.answer_ms = 200;
+        world.turn("keyed", 1..3000);
+        world.run(1000);
+        world.turn(rule, 0..1);
+        world.run(450);
+        let heard = world.heard.iter().find(|it| describe(&it.alert) == page).expect("it waits");
+        assert!(heard.epoch >= heard.alert.evidence.epoch);
+    }
+}
+
+#[test]
+fn an_incident_goes_before_most_of_a_storm_that_began_after_it() {
+    let mut world = World::new();
+    world.webhook = always(DOWN);
+    world.turn("keyed", 0..1);
+    world.turn("keyed", 1..3000);
+    world.run(100);
+    world.webhook = always(Answer::Takes);
+    world.run(2000);
+    assert!(world.told().contains(&"+keyed 0".into()));
+}
+
+#[test]
+fn a_tables_key_pages_and_resolves_before_a_flood_that_looks_just_like_it() {
+    let mut world = World::new();
+    let config = "fields.key.type = 'string'\n[[rule]]\nname = 'keyed'\nvalue = 'count()'\nby = ['key']\ntable = 't'\n\
+                  above = { column = 'limit', default = 0.1 }\nlabels = { team = '{{ $row.team }}' }";
+    let table =
+        |team: &str| Table::from_csv(format!("key,limit,team\n1500,0.1,{team}\n").as_bytes(), &[]).ok();
+    world.disk.stored.rules.set = Arc::new(RuleSet::parse(config).unwrap());
+    for (team, page) in [("ann", "+keyed 1500"), ("bob", "-keyed 1500")] {
+        world.disk.stored.tables = world.disk.stored.tables.with("t", table(team)).unwrap();
+        world.restart_all();
+        world.turn("keyed", 0..3000);
+        world.run(200);
+        let heard = world.heard.iter().find(|it| describe(&it.alert) == page).expect("it waits");
+        assert_eq!(&heard.alert.labels["team"], "ann");
+    }
+}
+
+#[test]
+fn a_page_on_which_the_receiver_hangs_holds_up_no_other_for_long_and_is_tried_ever_less_often() {
+    let mut world = World::new();
+    world.webhook =
+        Box::new(
+            |alert| if alert.labels.get("key") == Some("0") { Answer::TakesSilently } else { Answer::Takes },
+        );
+    world.turn("keyed", 0..1);
+    for nth in 1..30 {
+        world.turn("keyed", nth..nth + 1);
+        world.run(2100);
+        assert!(world.told().contains(&format!("+keyed {nth}")));
+    }
+    assert!(world.heard.len() < 29 + 6, "it was tried {} times", world.heard.len() - 29);
+}
+
+#[test]
+fn many_pages_that_are_refused_hold_up_the_next_of_their_rule_for_under_three_seconds() {
+    let mut world = World::new();
+    world.webhook =
+        Box::new(|alert| if alert.labels.get("key") == Some("90") { Answer::Takes } else { REFUSES });
+    world.turn("keyed", 0..91);
+    world.run(3000);
+    assert_eq!(world.told(), ["+keyed 90"]);
+}
+
+#[test]
+fn a_batch_that_is_refused_for_one_page_holds_up_no_other() {
+    let mut world = World::with(Capacity { batch: 500, concurrency: 1 }, 50_000);
+    world.webhook =
+        Box::new(|alert| if alert.labels.get("key") == Some("3") { REFUSES } else { Answer::Takes });
+    world.turn("keyed", 0..50);
+    world.run(1500);
+    assert_eq!((world.heard.len(), world.backlog()), (49, (1, 1)));
+}
+
+#[test]
+fn every_rule_has_its_pages_within_a_second_or_two_of_a_receivers_return() {
+    let mut world = World::new();
+    world.webhook = always(DOWN);
+    ["plain", "other", "keyed"].into_iter().for_each(|rule| world.turn(rule, 0..1));
+    world.turn("keyed", 1..10);
+    world.run(600_000);
+    world.webhook = always(Answer::Takes);
+    world.run(1500);
+    assert_eq!(world.told().len(), 12);
+}
+
+#[test]
+fn a_request_that_was_given_up_has_a_lower_epoch_than_its_alerts_next_page_although_others_stay_open() {
+    let mut world = World::new();
+    world.webhook = always(Answer::TakesSilently);
+    for rule in ["plain", "other"] {
+        world.turn(rule, 0..1);
+        world.run(2000);
+    }
+    world.webhook = always(Answer::Takes);
+    world.turn("plain", 0..1);
     world.settle();
-    world.assert_right();
+    let epochs = world.heard.iter().filter(|page| page.alert.rule() == "plain").map(|page| page.epoch);
+    let [given_up, _, resolution] = Vec::from_iter(epochs)[..] else { panic!("{:?}", world.heard) };
+    assert!(given_up < resolution, "were the first request to arrive last, it would open the alert again");
+    world.assert_right(&BTreeSet::new());
 }

@@ -302,7 +302,7 @@ fn chance_seldom_gets_a_site_blamed_and_a_site_that_fails_alone_mostly_is() {
 }
 
 #[test]
-fn a_storm_is_paged_worst_first_and_leads_with_what_its_groups_share() {
+fn a_storm_leads_with_what_its_groups_share_and_names_the_worst() {
     let mut story = story_of(ERRORS, 3);
     for nth in 1..=6 {
         let decision = share_at(&[(100 * nth, 1_000), (0, 1_000)]);
@@ -311,7 +311,7 @@ fn a_storm_is_paged_worst_first_and_leads_with_what_its_groups_share() {
         let decision = Decision { regions, movers: Vec::new(), ..decision };
         story.store_change(0, key(&format!("c{nth}")), Status::Firing(decision));
     }
-    assert_eq!(story.at(0, None), [6, 5, 4, 3, 2, 1].map(|nth| format!("+narrow c{nth}")));
+    story.catch_up(0);
     let storm =
         Arc::<crate::storm::StormCache>::default().of(&story.paging, "narrow", |_, _| None).unwrap().words;
     assert!(
@@ -350,7 +350,10 @@ fn a_long_rule_gives_a_short_page_that_still_has_its_value() {
     let mut story = Story::new(&format!("where = \"key in [{keys}]\"\nannotations = {{ note = '{long}' }}"));
     story.expect(0, "partly-across", &["+narrow"]);
     let Alert { evidence: Evidence { summary, .. }, annotations, .. } = story.first_alert();
-    assert!(summary.contains("= 0.25, below 0.5") && summary.ends_with("because MissingSites"), "{summary}");
+    assert!(
+        summary.contains("= 0.25, below 0.5") && summary.ends_with("because oslo is missing"),
+        "{summary}"
+    );
     assert!(summary.len() <= 1024 && annotations["note"].len() <= 4096 && annotations["note"].ends_with('…'));
-    assert!(serde_json::to_vec(story.first_alert()).unwrap().len() < 6000);
+    assert!(serde_json::to_vec(&story.first_alert()).unwrap().len() < 6000);
 }

@@ -1,73 +1,87 @@
-//! A store, one leader after another, and a webhook that checks each page against what really happened.
+//! A store, three replicas, and a webhook and an Alertmanager that check each page against what really happened.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use safezone_protocol::store::OfGroup;
+use safezone_protocol::{FleetId, Generation, Origin, Review};
+use safezone_store::Published;
+use serde_json::json;
 
 use super::*;
+use crate::Labels;
+use crate::alertmanager::Held;
 
 const CONFIG: &str = "fields = { key = { type = 'string' } }
 rule = [
     { name = 'plain', value = 'count()', above = 0.1 },
     { name = 'other', value = 'count()', above = 0.2, by = ['key'] },
-    { name = 'keyed', value = 'count()', above = 0.1, by = ['key'] },
+    { name = 'keyed', value = 'count()', above = 0.1, by = ['key'], labels = { team = 'first' } },
 ]";
 
-/// What the receiver does with a page.
+pub const STEP_MS: u64 = 10;
+
+/// What a receiver does with a page.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Answer {
     Takes,
-    /// It takes the page, but its answer is too slow.
-    TakesSlowly,
+    /// It takes the page, and its answer is lost.
+    TakesSilently,
     Fails(Outcome),
 }
 
-/// The notes in the store, by name.
-pub type Store = HashMap<&'static str, Vec<u8>>;
+pub const DOWN: Answer = Answer::Fails(Outcome::Unavailable);
+pub const REFUSES: Answer = Answer::Fails(Outcome::Refused(400));
 
-/// A write that is on its way to the store, and what the leader does once it has landed.
-pub struct Write(&'static str, Vec<u8>, Box<dyn FnOnce(&mut World)>);
+pub fn always(answer: Answer) -> Box<dyn Fn(&Alert) -> Answer> {
+    Box::new(move |_| answer)
+}
 
-impl Write {
-    fn of(name: &'static str, note: &impl Serialize, then: impl FnOnce(&mut World) + 'static) -> Self {
-        Self(name, serde_json::to_vec(note).unwrap(), Box::new(then))
-    }
+/// What outlasts a restart of every coordinator.
+#[derive(Clone)]
+pub struct Disk {
+    pub stored: Stored,
+    changes: Vec<Published>,
+    /// The cells and their writing.
+    notes: [Option<String>; 2],
+}
+
+/// A request to the webhook that has left.
+struct Request {
+    number: u64,
+    answered_ms: u64,
+    outcome: Outcome,
 }
 
 pub struct World {
     pub now_ms: u64,
-    pub paging: PagingState,
-    pub store: Store,
-    /// The rules that the leader has yet to take over.
-    crowded: Option<Crowded>,
-    bounds: Bounds,
+    pub disk: Disk,
+    /// The first one leads.
+    replicas: Vec<PagingState>,
     takeover: Takeover,
-    stored: Stored,
-    history: Vec<Arc<Change>>,
-    /// The history has forgotten the changes up to this one, unless they are still in force.
-    forgotten: Epoch,
-    in_force: BTreeMap<AlertId, Arc<Change>>,
-    /// Each incident's alert and start.
-    pub incidents: BTreeSet<(AlertId, u64)>,
-    /// The most pages in a request.
-    pub batch: usize,
-    /// Which pages may leave beside open requests.
-    pub room: Room,
-    /// Whether a note that records no delivery, and only lets further pages leave, is stored as soon as it is due.
-    pub plans_at_once: bool,
-    /// How many pages had been heard at the stored progress.
-    recorded: usize,
-    /// The requests that have not ended.
-    open: Vec<Vec<Page>>,
-    /// What the receiver has taken, and for each incident whether the last of that fired.
+    /// How many finished incidents of a rule may wait.
+    room: usize,
+    /// Whether the store takes notes, and whether one is on its way there.
+    pub saves_notes: bool,
+    unsaved: Option<(Notes, bool)>,
+    /// The size of each note of cells.
+    pub note_bytes: Vec<usize>,
+    pub webhook: Box<dyn Fn(&Alert) -> Answer>,
+    pub answer_ms: u64,
+    requests: Vec<Request>,
+    pub most_open: usize,
+    /// What the webhook has taken, repeats included, and its last page for each set of labels.
     pub heard: Vec<Page>,
-    last_heard: BTreeMap<(AlertId, u64), bool>,
-}
-
-pub fn id_of(alert: &Alert) -> AlertId {
-    AlertId { rule: alert.rule().into(), group: Group(alert.group.to_map().into_iter().collect()) }
+    last_heard: HashMap<Labels, Arc<Alert>>,
+    pub alertmanager: Box<dyn Fn(&Alert) -> Answer>,
+    /// What Alertmanager holds as firing, and since when. It notifies of what it has held for a second.
+    held: HashMap<Labels, (u64, Arc<Alert>)>,
+    pub notified: Vec<Arc<Alert>>,
+    told_on_call: HashSet<Labels>,
+    /// The requests that it has had.
+    pub posts: Vec<Vec<Arc<Alert>>>,
+    /// Every incident there has been, with its rule.
+    pub incidents: BTreeMap<Epoch, String>,
 }
 
 pub fn alert_id(rule: &str, nth: usize) -> AlertId {
@@ -78,420 +92,453 @@ pub fn alert_id(rule: &str, nth: usize) -> AlertId {
 }
 
 impl World {
-    pub fn new(bounds: Bounds) -> Self {
+    pub fn new() -> Self {
+        Self::with(Capacity { batch: 1, concurrency: 1 }, 50_000)
+    }
+
+    pub fn with(capacity: Capacity, room: usize) -> Self {
         let rules = Rules { version: 1, set: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
+        let webhooks = vec![("http://pager".parse().unwrap(), capacity)];
+        let (
+            replicas,
+            unsaved,
+            note_bytes,
+            requests,
+            heard,
+            last_heard,
+            held,
+            notified,
+            told_on_call,
+            posts,
+            incidents,
+        ) = Default::default();
         let mut world = Self {
-            now_ms: 1,
-            paging: PagingState::default(),
-            store: Store::new(),
-            crowded: None,
-            bounds,
-            takeover: Takeover { alertmanagers: 1, fleet: Some("ours".into()), ..Takeover::default() },
-            batch: 1,
-            room: Room::OtherRule,
-            plans_at_once: true,
-            recorded: 0,
-            stored: Stored::new(rules, Arc::default()),
-            history: Vec::new(),
-            forgotten: Epoch(0),
-            in_force: BTreeMap::new(),
-            incidents: BTreeSet::new(),
-            open: Vec::new(),
-            heard: Vec::new(),
-            last_heard: BTreeMap::new(),
+            now_ms: 1_000_000,
+            disk: Disk {
+                stored: Stored::new(rules, Arc::default()),
+                changes: Vec::new(),
+                notes: [None, None],
+            },
+            takeover: Takeover { alertmanagers: 1, webhooks, ..Takeover::default() },
+            saves_notes: true,
+            webhook: always(Answer::Takes),
+            alertmanager: always(Answer::Takes),
+            answer_ms: STEP_MS,
+            most_open: 0,
+            room,
+            replicas,
+            unsaved,
+            note_bytes,
+            requests,
+            heard,
+            last_heard,
+            held,
+            notified,
+            told_on_call,
+            posts,
+            incidents,
         };
-        Arc::make_mut(&mut world.stored.lineage).skipped.push(Epoch(0)..Epoch::start_of(Term(1)));
-        world.fail_over();
-        world.land(world.checkpoint());
-        world.land(world.hearing());
+        world.generation().fleet = FleetId(7);
+        world.restart_all();
+        world.run(100);
         world
     }
 
-    /// Stores that a key fires, or that it recovers if it was firing.
-    pub fn commit(&mut self, rule: &str, nth: usize) {
-        let id = alert_id(rule, nth);
-        let fires = !self.stored.alerts.contains_key(&id);
-        self.publish(id, fires);
-        let own = AlertId { rule: rule.into(), group: Group::default() };
-        let any_fires = fires || self.stored.alerts.keys().any(|id| id.rule == rule);
-        if self.in_force.get(&own).is_none_or(|last| matches!(last.status, Status::Firing(_)) != any_fires) {
-            self.publish(own, any_fires);
+    pub fn generation(&mut self) -> &mut Generation {
+        &mut Arc::make_mut(&mut self.disk.stored.lineage).generation
+    }
+
+    pub fn leader(&mut self) -> &mut PagingState {
+        &mut self.replicas[0]
+    }
+
+    pub fn fires(&self, id: &AlertId) -> bool {
+        self.disk.stored.alerts.get(id).is_some_and(|it| it.incident.is_some())
+    }
+
+    /// Stores that each of these keys fires, or that it recovers if it was firing. All do so at one moment.
+    pub fn turn(&mut self, rule: &str, keys: Range<usize>) {
+        self.now_ms += 1;
+        for id in keys.map(|nth| alert_id(rule, nth)) {
+            self.publish(id.clone(), if self.fires(&id) { "safe" } else { "firing" }, 1);
         }
     }
 
-    /// The same for keys that all change at one moment.
-    pub fn commit_together(&mut self, rule: &str, keys: Range<usize>) {
-        let now_ms = self.now_ms;
-        for nth in keys {
-            self.now_ms = now_ms;
-            self.publish(alert_id(rule, nth), !self.stored.alerts.contains_key(&alert_id(rule, nth)));
-        }
-        self.publish(AlertId::of_rule(rule), self.stored.alerts.of_rule(rule).count() > 0);
-    }
-
-    /// Gives a key's last change, which the leader has yet to read, so many records.
-    pub fn weigh(&mut self, nth: usize, records: i128) {
-        let change = self.history.iter_mut().rfind(|it| it.group == key(&nth.to_string())).unwrap();
-        if let Status::Firing(found) | Status::Safe(found) = &mut Arc::make_mut(change).status {
+    pub fn publish(&mut self, id: AlertId, step: &str, records: i128) {
+        let mut status = status(step);
+        if let Status::Firing(found) | Status::Safe(found) = &mut status {
             found.sums = vec![records];
         }
+        let change = commit(&mut self.disk.stored, id, self.now_ms, status, step);
+        self.incidents.extend(change.incident.map(|it| (it.id, change.rule.clone())));
+        self.disk.changes.push(change.into());
     }
 
-    fn publish(&mut self, id: AlertId, fires: bool) {
-        self.publish_as(id, if fires { "firing" } else { "safe" });
+    /// Edits the keyed rule's labels.
+    pub fn relabel(&mut self, labels: &str) {
+        // An edit takes longer than a replica needs to read the changes before it.
+        self.follow();
+        let Rules { version, set } = &mut self.disk.stored.rules;
+        (*version, *set) =
+            (*version + 1, Arc::new(RuleSet::parse(&CONFIG.replace("team = 'first'", labels)).unwrap()));
     }
 
-    pub fn publish_as(&mut self, id: AlertId, status_name: &str) {
-        self.now_ms += 1;
-        self.stored.epoch = self.stored.epoch.max(Epoch::start_of(self.takeover.term));
-        let change = commit(&mut self.stored, id.clone(), self.now_ms, status(status_name), status_name);
-        self.incidents.extend(change.incident.map(|it| (id.clone(), it.started_at_unix_ms)));
-        self.history.push(change.clone());
-        if status_name != "safe" || id.group.is_empty() {
-            self.in_force.insert(id, change)
+    /// The store deletes every change that the leader does not need, and that is not in force.
+    pub fn sweep(&mut self) {
+        let (read, kept) = (self.leader().epoch(), HashSet::<_>::from_iter(self.leader().records()));
+        let last: HashMap<_, _> =
+            self.disk.changes.iter().map(|it| ((it.rule().to_owned(), it.digest()), it.epoch())).collect();
+        let is_in_force = |it: &Published| {
+            last[&(it.rule().to_owned(), it.digest())] == it.epoch()
+                && it.incident().is_some_and(|it| it.is_live())
+        };
+        self.disk.changes.retain(|it| it.epoch() > read || kept.contains(&it.stamp()) || is_in_force(it));
+    }
+
+    fn fresh_replica(&self) -> PagingState {
+        let mut paging = PagingState::new("ours".into(), true);
+        paging.book.waiting_max = self.room;
+        paging
+    }
+
+    fn read_notes(&mut self, nth: usize) {
+        let [cells, writing] = &self.disk.notes;
+        let writing = writing.as_ref().map_or_else(Arc::default, |it| serde_json::from_str(it).unwrap());
+        if let Some(cells) = cells {
+            self.replicas[nth].follow(Notes { cells: serde_json::from_str(cells).unwrap(), writing });
+        }
+    }
+
+    fn news(&self, nth: usize) -> News {
+        let changes = &self.disk.changes
+            [self.disk.changes.partition_point(|it| it.epoch() <= self.replicas[nth].epoch())..];
+        News { stored: self.disk.stored.clone(), changes: changes.to_vec(), has_gap: false }
+    }
+
+    /// Every replica takes in all that is stored.
+    pub fn follow(&mut self) {
+        for nth in 0..self.replicas.len() {
+            let news = self.news(nth);
+            self.replicas[nth].catch_up(self.now_ms, news);
+        }
+    }
+
+    /// A standby takes over. The last leader stands by, afresh if it `has_died`.
+    pub fn fail_over(&mut self, has_died: bool) {
+        self.replace_leader(has_died);
+        self.claim();
+        self.lead();
+    }
+
+    fn replace_leader(&mut self, has_died: bool) {
+        self.leader().step_down();
+        if has_died {
+            self.replicas[0] = self.fresh_replica();
+        }
+        self.replicas.rotate_left(1);
+    }
+
+    pub fn restart_all(&mut self) {
+        self.replicas = vec![self.fresh_replica(); 3];
+        self.claim();
+        self.takeover.first_term = self.takeover.term;
+        self.lead();
+    }
+
+    /// Puts a backup in the store's place, under coordinators that start afresh unless they `keep_running`.
+    pub fn restore(&mut self, backup: Disk, keep_running: bool) {
+        self.follow();
+        let Disk { mut stored, changes, notes } = backup;
+        stored.alerts = Default::default();
+        self.disk = Disk { stored, changes, notes };
+        self.claim();
+        let began = self.disk.stored.epoch;
+        *self.generation() = Generation {
+            fleet: FleetId(7),
+            began,
+            origin: Origin::Restore,
+            review: Review::Pending(BTreeSet::new()),
+        };
+        if keep_running {
+            self.replace_leader(false);
         } else {
-            self.in_force.remove(&id)
-        };
-    }
-
-    /// Commits a change of each of these keys, and has the leader take them in.
-    pub fn turn(&mut self, rule: &str, keys: Range<usize>) {
-        keys.for_each(|nth| self.commit(rule, nth));
-        self.catch_up();
-    }
-
-    /// Edits the rules so that the keyed one has an annotation.
-    pub fn annotate(&mut self) {
-        self.give_keyed("above = 0.1, annotations = { note = 'new' }");
-    }
-
-    /// Edits the rules so that the keyed one has this limit and these options.
-    pub fn give_keyed(&mut self, options: &str) {
-        let start = "name = 'keyed', value = 'count()'";
-        let edited = CONFIG.replace(&format!("{start}, above = 0.1"), &format!("{start}, {options}"));
-        assert_ne!(edited, CONFIG);
-        self.stored.rules.set = Arc::new(RuleSet::parse(&edited).unwrap());
-        self.catch_up();
-    }
-
-    pub fn forget_history(&mut self, but_the_last: usize) {
-        let gone = self.history.len().saturating_sub(but_the_last);
-        self.forgotten = self.history.drain(..gone).next_back().map_or(self.forgotten, |last| last.epoch);
-    }
-
-    fn news(&self, after: Epoch) -> News {
-        let old = self.in_force.values().filter(|change| change.epoch <= self.forgotten);
-        let has_gap = after < self.forgotten;
-        let is_news = |it: &&Arc<Change>| it.epoch > after || (has_gap && it.group.is_empty());
-        let mut changes: Vec<_> = old.chain(&self.history).filter(is_news).cloned().collect();
-        changes.sort_by_key(|change| change.epoch);
-        News { stored: self.stored.clone(), changes, has_gap }
-    }
-
-    pub fn catch_up(&mut self) {
-        let news = self.news(self.paging.epoch());
-        self.paging.catch_up(self.now_ms, &news, |_, _| String::new());
-        self.plan();
-    }
-
-    /// The leader takes in as much as it does between two turns of its other work.
-    pub fn step(&mut self) {
-        let news = self.news(self.paging.epoch());
-        self.paging.step(self.now_ms, &news, |_, _| String::new());
-        self.plan();
-    }
-
-    fn plan(&mut self) {
-        if self.plans_at_once && self.recorded == self.heard.len() {
-            self.save_progress();
+            (self.replicas, self.takeover.first_term) = (vec![self.fresh_replica(); 3], self.takeover.term);
         }
+        self.lead();
     }
 
-    /// Stores the progress with a new window, if that is due.
-    pub fn save_progress(&mut self) {
-        if self.paging.plan(RECEIVER) {
-            self.land(self.progress());
-        }
-    }
-
-    pub fn checkpoint(&self) -> Write {
-        assert!(self.has_every_rule());
-        let saved = self.paging.save(self.now_ms, self.takeover.term);
-        let outline = saved.outline();
-        Write::of("pages", &saved.arrange(), move |world| world.paging.checkpoint_saved(outline))
-    }
-
-    pub fn recent(&self) -> Option<Write> {
-        let recent = self.paging.recent()?;
-        Some(Write::of("recent", &recent.clone(), |world| world.paging.recent_saved(recent)))
-    }
-
-    pub fn progress(&self) -> Write {
-        let progress = self.paging.progress(RECEIVER);
-        let (deliveries, heard) = (progress.deliveries, self.heard.len());
-        Write::of("progress", &progress, move |world| {
-            world.paging.progress_saved(RECEIVER, deliveries);
-            world.recorded = heard;
-        })
-    }
-
-    pub fn hearing(&self) -> Write {
-        let heard = self.paging.heard().unwrap();
-        Write::of("heard", &heard.clone(), |world| world.paging.feed().note_saved(heard))
-    }
-
-    pub fn land(&mut self, Write(name, note, then): Write) {
-        self.store.insert(name, note);
-        then(self);
-        self.plan();
-    }
-
-    pub fn save_recent(&mut self) {
-        self.land(self.recent().unwrap());
-    }
-
-    pub fn fail_over(&mut self) {
+    fn claim(&mut self) {
         self.takeover.term.0 += 1;
-        self.restate();
-        self.start_afresh();
+        (self.disk.stored.term, self.disk.stored.epoch) =
+            (self.takeover.term, Epoch::start_of(self.takeover.term));
     }
 
-    /// The same, to a standby that was restarted during the last leader's term.
-    pub fn fail_over_to_a_newcomer(&mut self) {
-        self.takeover.first_term = self.takeover.term;
-        self.fail_over();
+    fn lead(&mut self) {
+        (self.takeover.now_ms, self.unsaved) = (self.now_ms, None);
+        self.requests.clear();
+        self.read_notes(0);
+        self.follow();
+        let takeover = self.takeover.clone();
+        self.leader().take_over(takeover);
     }
 
-    /// The same, but the new leader has yet to [join](Self::join) the crowded rules to the others.
-    pub fn begin_to_fail_over(&mut self) {
-        self.takeover.term.0 += 1;
-        self.restate();
-        self.start_uncrowded();
+    /// The next leaders have these webhooks.
+    pub fn name_webhooks(&mut self, urls: &[&str]) {
+        let capacity = Capacity { batch: 1, concurrency: 1 };
+        self.takeover.webhooks = urls.iter().map(|url| (url.parse().unwrap(), capacity)).collect();
     }
 
-    /// Each term begins by restating the rules' statuses.
-    pub fn restate(&mut self) {
-        for rule in ["plain", "other", "keyed"] {
-            let fires = self.stored.alerts.keys().any(|id| id.rule == rule);
-            self.publish(AlertId { rule: rule.into(), group: Group::default() }, fires);
+    pub fn run(&mut self, ms: u64) {
+        let end_ms = self.now_ms + ms;
+        while self.now_ms < end_ms {
+            self.step();
         }
     }
 
-    /// The leader loads the notes, as it also does when its read lease has lapsed for long.
-    pub fn start_afresh(&mut self) {
-        self.start_uncrowded();
-        self.join();
-    }
-
-    /// It takes over the rules that are not crowded, for which it needs only the head of the checkpoint.
-    pub fn start_uncrowded(&mut self) {
-        fn read<T: DeserializeOwned + Default>(store: &Store, name: &str) -> T {
-            store.get(name).map_or_else(T::default, |note| serde_json::from_slice(note).unwrap())
-        }
-        (self.takeover.lineage, self.takeover.now_ms) = (self.takeover.lineage + 1, self.now_ms);
-        self.open.clear();
-        self.recorded = self.heard.len();
-        let store = &self.store;
-        let receivers = [(RECEIVER.into(), read(store, "progress"))].into();
-        let mut checkpoint =
-            store.get("pages").map_or_else(Saved::default, |it| Saved::from_start(it).unwrap());
-        if checkpoint.has_no_lineage() {
-            checkpoint.drop_delivered(RECEIVER, read(store, "number"));
-        }
-        let news = self.news(checkpoint.epoch());
-        let notes = Notes {
-            checkpoint,
-            recent: read(store, "recent"),
-            heard: read(store, "heard"),
-            receivers,
-            ..Notes::default()
-        };
-        (self.paging, self.crowded) =
-            PagingState::take_over_uncrowded(notes, self.takeover.clone(), self.bounds, news, |_, _| {
-                String::new()
-            });
-    }
-
-    /// The sites have shown that the store was restored.
-    pub fn prove_restore(&mut self, is_judged: bool) {
-        let lineage = Arc::make_mut(&mut self.stored.lineage);
-        let review =
-            if is_judged { Default::default() } else { safezone_protocol::Review::Pending([].into()) };
-        (lineage.generation.review, lineage.skipped) = (review, Vec::new());
-    }
-
-    pub fn takeovers(&self) -> u64 {
-        self.takeover.lineage
-    }
-
-    pub fn stored(&self) -> &Stored {
-        &self.stored
-    }
-
-    /// The start of an alert's incident, if that is going on.
-    pub fn firing_since(&self, id: &AlertId) -> Option<u64> {
-        let (_, start_ms) = self.incidents.range((id.clone(), 0)..=(id.clone(), u64::MAX)).next_back()?;
-        self.stored.alerts.contains_key(id).then_some(*start_ms)
-    }
-
-    pub fn has_every_rule(&self) -> bool {
-        self.crowded.is_none()
-    }
-
-    /// It takes over the crowded rules too.
-    pub fn join(&mut self) {
-        let Some(crowded) = self.crowded.take() else { return };
-        let checkpoint = self.store.get("pages").map(|note| serde_json::from_slice(note).unwrap());
-        self.paging.join(crowded.take_over(checkpoint, |_, _| String::new()).unwrap());
-        self.step();
-    }
-
-    /// Puts an earlier store back under coordinators that remember the history.
-    pub fn restore(&mut self, store: Store) {
-        self.store = store;
-        self.takeover.mended_in = Term(self.takeover.term.0 + 1);
-        self.fail_over();
-    }
-
-    /// Every coordinator starts afresh on a backup, and nothing shows that it is one. `is_judged` says whether the rules have
-    /// findings by the time that the notes are loaded. If not, the first is left to [`Self::restate`].
-    pub fn start_cold(&mut self, store: Store, is_judged: bool) {
-        self.history.clear();
-        self.last_heard.clear();
-        self.store = store;
-        self.takeover.term.0 += 1;
-        self.takeover.first_term = self.takeover.term;
-        if is_judged {
-            self.restate();
-        }
-        self.start_afresh();
-    }
-
-    /// Stores that a rule is UNCERTAIN, and has the leader take that in.
-    pub fn doubt(&mut self, rule: &str) {
-        self.publish_as(AlertId::of_rule(rule), "uncertain");
-        self.catch_up();
-    }
-
-    /// A new leader takes over while a rule is UNCERTAIN.
-    pub fn fail_over_in_doubt(&mut self, rule: &str) {
-        self.takeover.term.0 += 1;
-        self.publish_as(AlertId::of_rule(rule), "uncertain");
-        self.start_afresh();
-    }
-
-    /// Every coordinator stops for a minute, and starts on the same store while all rules are UNCERTAIN.
-    pub fn stop_for_long(&mut self) {
-        self.now_ms += 60_000;
-        self.takeover.term.0 += 1;
-        self.takeover.first_term = self.takeover.term;
-        for rule in ["plain", "other", "keyed"] {
-            self.publish_as(AlertId::of_rule(rule), "uncertain");
-        }
-        self.start_afresh();
-    }
-
-    /// Sends the next page, if one may leave.
-    pub fn deliver(&mut self, answer: impl Fn(&Alert) -> Answer) -> bool {
-        let Some(pages) = self.paging.next_pages(RECEIVER, self.now_ms, self.batch, self.room) else {
-            return false;
-        };
-        self.end_request(pages, answer)
-    }
-
-    /// The same, but the request stays open.
-    pub fn begin_to_deliver(&mut self) {
-        self.open.extend(self.paging.next_pages(RECEIVER, self.now_ms, self.batch, self.room));
-    }
-
-    /// The receiver gets to one of the open requests, if there are any.
-    pub fn answer_open(&mut self, nth: usize, answer: impl Fn(&Alert) -> Answer) -> bool {
-        let Some(nth) = nth.checked_rem(self.open.len()) else { return false };
-        let pages = self.open.remove(nth);
-        self.end_request(pages, answer)
-    }
-
-    fn end_request(&mut self, pages: Vec<Page>, answer: impl Fn(&Alert) -> Answer) -> bool {
-        let outcome = match pages
-            .iter()
-            .map(|it| answer(&it.alert))
-            .max_by_key(|it| matches!(it, Answer::Fails(_)))
-            .unwrap()
-        {
-            Answer::Takes => Outcome::Taken,
-            Answer::TakesSlowly => Outcome::TimedOut,
-            Answer::Fails(outcome) => {
-                self.paging.settle(RECEIVER, self.now_ms, &pages, outcome);
-                return true;
+    fn step(&mut self) {
+        self.now_ms += STEP_MS;
+        let is_nth = |every_ms: u64| (self.now_ms / STEP_MS).is_multiple_of(every_ms / STEP_MS);
+        let (is_following, is_listing) = (is_nth(250), is_nth(1000));
+        for nth in 0..self.replicas.len() {
+            let news = self.news(nth);
+            self.replicas[nth].step(self.now_ms, news);
+            if nth > 0 && is_following {
+                self.read_notes(nth);
             }
-        };
-        self.paging.settle(RECEIVER, self.now_ms, &pages, outcome);
-        pages.into_iter().for_each(|page| self.hear(page));
-        true
+        }
+        if let Some((Notes { cells, writing }, has_writing)) = self.unsaved.take_if(|_| self.saves_notes) {
+            self.disk.notes[0] =
+                Some(serde_json::to_string(&cells).unwrap()).inspect(|it| self.note_bytes.push(it.len()));
+            if has_writing {
+                self.disk.notes[1] = Some(serde_json::to_string(&writing).unwrap());
+            }
+            self.leader().note_saved();
+        }
+        if self.unsaved.is_none() && self.leader().needs_notes().is_some() {
+            self.unsaved = self.leader().next_notes();
+        }
+        if !self.takeover.webhooks.is_empty() {
+            self.post_to_webhook();
+        }
+        self.post_to_alertmanager(is_listing);
+    }
+
+    fn post_to_webhook(&mut self) {
+        let now_ms = self.now_ms;
+        for Request { number, outcome, .. } in self.requests.extract_if(.., |it| it.answered_ms <= now_ms) {
+            self.replicas[0].settle(0, now_ms, number, outcome);
+        }
+        while let Some((number, pages)) =
+            self.leader().next_pages(0, safezone_protocol::Now { steady_ms: now_ms, unix_ms: now_ms })
+        {
+            let answer = pages.iter().map(|it| (self.webhook)(&it.alert)).find(|it| *it != Answer::Takes);
+            let outcome = match answer {
+                None => Outcome::Taken,
+                Some(Answer::Fails(outcome)) => outcome,
+                Some(_) => Outcome::TimedOut,
+            };
+            let answered_ms = now_ms + if outcome == Outcome::TimedOut { TIMEOUT_MS } else { self.answer_ms };
+            self.requests.push(Request { number, answered_ms, outcome });
+            self.most_open = self.most_open.max(self.requests.len());
+            if !matches!(answer, Some(Answer::Fails(_))) {
+                pages.into_iter().for_each(|page| self.hear(page));
+            }
+        }
     }
 
     fn hear(&mut self, page: Page) {
-        let (id, alert) = (id_of(&page.alert), &page.alert);
-        assert!(self.heard.last().is_none_or(|last| last.epoch <= page.epoch), "the epoch went back at {id}");
-        let (incident, fires) = ((id.clone(), alert.starts_at_unix_ms), alert.is_firing());
-        let was_resolved = self.last_heard.insert(incident.clone(), fires) == Some(false);
-        let is_latest = self.last_heard.range(incident.clone()..=(id.clone(), u64::MAX)).count() == 1;
-        assert!(!fires || (is_latest && !was_resolved), "{incident:?} fired after a later page");
-        assert!(fires || self.firing_since(&id) != Some(incident.1), "{id} resolved during its incident");
+        let alert = &page.alert;
+        assert!(
+            self.heard.last().is_none_or(|last| last.epoch <= page.epoch),
+            "the epoch went back at {alert:?}"
+        );
+        self.assert_is_true(alert);
+        let last = self.last_heard.insert(alert.labels.clone(), alert.clone());
+        assert!(
+            alert.incident.is_none() || !alert.is_firing() || last.is_none_or(|it| it.is_firing()),
+            "{alert:?} fired after its end"
+        );
+        if alert.kind == Kind::Generation && !alert.is_firing() {
+            self.last_heard.retain(|_, it| !it.is_firing() || it.generation >= alert.generation);
+        }
         self.heard.push(page);
     }
 
-    /// Lets the leader work for `ms`, with a store that answers at once.
-    pub fn run(&mut self, ms: u64, answer: impl Fn(&Alert) -> Answer) {
-        self.catch_up();
-        self.land(self.checkpoint());
-        let end_ms = self.now_ms + ms;
-        while self.now_ms < end_ms && self.paging.backlog(RECEIVER).0 > 0 {
-            self.now_ms += if self.deliver(&answer) { 1 } else { 50 };
-            self.paging.plan(RECEIVER);
-            self.land(self.progress());
+    fn assert_is_true(&self, alert: &Alert) {
+        let id =
+            AlertId { rule: alert.rule().into(), group: Group(alert.group.to_map().into_iter().collect()) };
+        let live = self.disk.stored.alerts.get(&id).and_then(|it| it.incident).map(|it| it.id);
+        assert!(
+            alert.is_firing() || live.is_none() || live != alert.incident_id(),
+            "{alert:?} resolved during its incident"
+        );
+    }
+
+    fn post_to_alertmanager(&mut self, is_listing: bool) {
+        let (now_ms, since_ms) = (self.now_ms, self.now_ms - self.takeover.now_ms);
+        if let Some(request) = self.leader().next_alerts(0, since_ms) {
+            self.posts.push(request.iter().map(|(_, alert)| alert.clone()).collect());
+            let answers = Vec::from_iter(request.iter().map(|(_, alert)| (self.alertmanager)(alert)));
+            let items = |answer| {
+                Vec::from_iter(
+                    request
+                        .iter()
+                        .zip(&answers)
+                        .filter(|it| (*it.1 == REFUSES) == answer)
+                        .map(|it| it.0.0.clone()),
+                )
+            };
+            if answers.contains(&DOWN) {
+                self.leader().note_failure(0, &Vec::from_iter(request.iter().map(|it| it.0.clone())), false);
+            } else {
+                self.leader().note_answer(0, since_ms, [&items(false), &items(true)], true);
+                for ((_, alert), _) in request.iter().zip(&answers).filter(|it| *it.1 != REFUSES) {
+                    self.assert_is_true(alert);
+                    let labels = alert.labels_in_alertmanager();
+                    if alert.is_firing() {
+                        self.held.entry(labels).or_insert((now_ms, alert.clone())).1 = alert.clone();
+                    } else {
+                        self.resolve_in_alertmanager(&labels);
+                    }
+                }
+            }
+        }
+        if !is_listing {
+            return;
+        }
+        for (labels, (since_ms, alert)) in &self.held {
+            self.notified.extend(
+                (now_ms >= since_ms + 1000 && self.told_on_call.insert(labels.clone()))
+                    .then(|| alert.clone()),
+            );
+        }
+        let mut listing = self.leader().begin_listing(0);
+        for (labels, (_, alert)) in self.held.clone() {
+            let annotations = [
+                ("fleet_id", alert.fleet_id.clone()),
+                ("key", alert.key.clone()),
+                ("generation", Some(alert.generation.to_string())),
+            ];
+            let annotations =
+                Labels::from_iter(annotations.into_iter().filter_map(|(name, text)| Some((name, text?))));
+            let held: Held =
+                serde_json::from_value(json!({"labels": labels, "annotations": annotations, "startsAt": ""}))
+                    .unwrap();
+            if self.leader().is_stray(&mut listing, &held, now_ms) {
+                self.assert_is_true(&alert.resolved(0, Evidence::default()));
+                self.resolve_in_alertmanager(&labels);
+            }
+        }
+        self.leader().see_troubles(now_ms, Troubles::default());
+    }
+
+    fn resolve_in_alertmanager(&mut self, labels: &Labels) {
+        if let Some((_, alert)) = self.held.remove(labels)
+            && self.told_on_call.remove(labels)
+        {
+            self.notified.push(Arc::new(alert.resolved(self.now_ms, Evidence::default())));
         }
     }
 
-    /// Ends all faults, and lets every page be delivered.
+    /// Alertmanager forgets its alerts, and the leader notices.
+    pub fn restart_alertmanager(&mut self) {
+        self.held.clear();
+        self.leader().feed().note_restart(0);
+    }
+
+    /// Alertmanager is sent an alert from elsewhere.
+    pub fn put_in_alertmanager(&mut self, alert: Alert) {
+        self.held.insert(alert.labels_in_alertmanager(), (self.now_ms, Arc::new(alert)));
+    }
+
+    /// Ends all faults, and runs until nothing has been sent for a while.
     pub fn settle(&mut self) {
-        self.run(600_000, |_| Answer::Takes);
-        assert_eq!(self.paging.backlog(RECEIVER), (0, 0));
-    }
-
-    /// For each page of a rule that the receiver has taken, whether it fired.
-    pub fn heard_of(&self, rule: &str) -> Vec<bool> {
-        self.heard
-            .iter()
-            .filter(|page| page.alert.rule() == rule)
-            .map(|page| page.alert.is_firing())
-            .collect()
-    }
-
-    /// The alerts that fire and are not open at the receiver, or the reverse.
-    pub fn wrong(&self) -> Vec<AlertId> {
-        let open = self.last_heard.iter().filter(|(_, fires)| **fires).map(|(incident, _)| incident.clone());
-        self.going_on().symmetric_difference(&open.collect()).map(|(id, _)| id.clone()).collect()
-    }
-
-    pub fn going_on(&self) -> BTreeSet<(AlertId, u64)> {
-        self.stored.alerts.keys().map(|id| (id.clone(), self.firing_since(&id).unwrap())).collect()
-    }
-
-    /// Sends Alertmanager all that is due after so long, and gives for each of those alerts whether it fires.
-    pub fn tell_alertmanager(&mut self, after_ms: u64) -> Vec<bool> {
-        self.now_ms += after_ms;
-        let (feed, mut told) = (self.paging.feed(), Vec::new());
-        while let Some(request) = feed.next(0, self.now_ms) {
-            feed.note_answer(0, self.now_ms, &request, true);
-            told.extend(request.iter().map(|alert| alert.is_firing()));
+        (self.webhook, self.alertmanager) = (always(Answer::Takes), always(Answer::Takes));
+        (self.saves_notes, self.answer_ms, self.generation().review) = (true, STEP_MS, Review::Done);
+        let is_done = |world: &mut Self| {
+            world.leader().undelivered(super::book::ALERTMANAGER).unwrap().is_empty()
+                && world.backlog() == (0, 0)
+        };
+        for _ in 0..200 {
+            self.run(4000);
+            if is_done(self) {
+                return self.run(3000);
+            }
         }
-        self.land(self.hearing());
-        told
+        panic!("pages still wait: {:?}", self.leader().undelivered(super::book::ALERTMANAGER));
     }
 
+    pub fn backlog(&mut self) -> (u64, u64) {
+        self.leader().backlog(0)
+    }
+
+    /// What the webhook has taken, as `+keyed 3`, without the repeats that it can drop by each alert's last id.
+    pub fn told(&self) -> Vec<String> {
+        let mut last = HashMap::new();
+        let is_news = |page: &&Page| {
+            last.insert(page.alert.labels.clone(), page.alert.page_id()) != Some(page.alert.page_id())
+        };
+        self.heard.iter().filter(is_news).map(|page| describe(&page.alert)).collect()
+    }
+
+    /// What Alertmanager has notified of.
+    pub fn on_call(&self) -> Vec<String> {
+        self.notified.iter().map(|alert| describe(alert)).collect()
+    }
+
+    pub fn open_in_alertmanager(&self) -> usize {
+        self.held.len()
+    }
+
+    /// Each receiver holds open exactly what is open, and has heard of each incident once, alone or in a summary.
+    /// The incidents that are `excused` may have been lost with the store.
     #[track_caller]
-    pub fn assert_right(&self) {
-        assert_eq!(self.wrong(), []);
+    pub fn assert_right(&self, excused: &BTreeSet<Epoch>) {
+        let open =
+            BTreeSet::from_iter(self.disk.stored.alerts.rows().filter_map(|it| Some(it.incident()?.id)));
+        let ids = |alerts: &mut dyn Iterator<Item = &Arc<Alert>>| {
+            let mut ids = Vec::from_iter(alerts.map(|it| it.incident_id().ok_or_else(|| describe(it))));
+            ids.sort();
+            ids
+        };
+        let open = Vec::from_iter(open.into_iter().map(Ok));
+        assert_eq!(ids(&mut self.last_heard.values().filter(|it| it.is_firing())), open, "at the webhook");
+        assert_eq!(ids(&mut self.held.values().map(|it| &it.1)), open, "at Alertmanager");
+        let webhook = Vec::from_iter(self.heard.iter().map(|it| it.alert.clone()));
+        for (name, alerts) in [("the webhook", &webhook), ("Alertmanager", &self.notified)] {
+            let (mut fired, mut summaries) = (BTreeMap::<_, BTreeSet<_>>::new(), HashMap::new());
+            for alert in alerts {
+                alert
+                    .incident_id()
+                    .filter(|_| alert.is_firing())
+                    .into_iter()
+                    .for_each(|id| _ = fired.entry(id).or_default().insert(alert.page_id()));
+                summaries.extend(alert.covers.map(|it| ((alert.rule(), alert.starts_at_unix_ms), it)));
+            }
+            assert!(fired.values().all(|ids| ids.len() == 1), "{name} had an incident under two ids");
+            let missed =
+                self.incidents.iter().filter(|(id, _)| !fired.contains_key(id) && !excused.contains(id));
+            for rule in missed.clone().map(|(_, rule)| rule).sorted().dedup() {
+                let ids = Vec::from_iter(missed.clone().filter(|it| it.1 == rule).map(|(id, _)| Some(*id)));
+                let covers =
+                    Vec::from_iter(summaries.iter().filter(|(it, _)| it.0 == rule).map(|(_, it)| it));
+                let is_covered =
+                    |id| covers.iter().any(|it| (it.first_incident..=it.last_incident).contains(id));
+                let count: u64 = covers.iter().map(|it| it.count).sum();
+                assert!(
+                    ids.iter().all(is_covered) && count >= ids.len() as u64,
+                    "{name} never heard of some of {ids:?}: {covers:?}"
+                );
+            }
+        }
+        let repeats = self
+            .notified
+            .iter()
+            .filter(|it| it.is_firing())
+            .filter_map(|it| it.incident_id())
+            .sorted()
+            .tuple_windows()
+            .filter(|(one, next)| one == next);
+        assert_eq!(Vec::from_iter(repeats), [], "on-call was paged again");
     }
 }

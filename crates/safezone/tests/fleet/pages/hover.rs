@@ -61,7 +61,11 @@ fn pages(config: &str, changes: &[Arc<Change>]) -> usize {
     let rules = Rules { version: 1, set: Arc::new(RuleSet::parse(config).unwrap()) };
     let mut paging = PagingState::default();
     paging.set_receivers(["on-call"]);
-    let news = News { stored: Stored::new(rules, Arc::default()), changes: changes.to_vec(), has_gap: false };
-    paging.catch_up(0, &news, |_, _| String::new());
+    let news = News {
+        stored: Stored::new(rules, Arc::default()),
+        changes: changes.iter().map(|it| Change::clone(it).into()).collect(),
+        has_gap: false,
+    };
+    paging.catch_up(0, news);
     paging.undelivered("on-call").unwrap().len()
 }

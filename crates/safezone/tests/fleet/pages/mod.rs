@@ -10,6 +10,7 @@ mod replicas;
 mod restarts;
 mod rig;
 mod tables;
+mod weather;
 mod whole_day;
 
 use std::time::{Duration, Instant};

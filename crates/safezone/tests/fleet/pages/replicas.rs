@@ -13,7 +13,7 @@ use super::rig::Rig;
 const PEER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Starts the replicas, which then notify in this order, and waits until they have settled.
-async fn form_cluster(rig: &Rig) -> Result<Vec<Child>> {
+pub async fn form_cluster(rig: &Rig) -> Result<Vec<Child>> {
     let mut replicas = Vec::new();
     for nth in 0..rig.addresses.len() {
         replicas.push(rig.start_alertmanager(nth)?);

@@ -47,19 +47,21 @@ impl Rig {
 
     /// The same, where a test can cut the leader off from the first replica.
     pub async fn start_with_line(replicas: usize, mut is_cut: Option<watch::Receiver<bool>>) -> Result<Self> {
-        let (mut cluster, (receiver, received)) =
-            (Cluster::lay_out(Spec::new(BINARY, CONFIG, 1))?, start_receiver().await?);
-        let (mut addresses, mut gossip) = (Vec::new(), Vec::new());
-        for nth in 0..replicas {
-            addresses.push(cluster.free_address()?);
-            gossip.push(cluster.free_address()?);
-            let address = match is_cut.take() {
-                Some(is_cut) => line_to(addresses[nth], is_cut).await?,
-                None => addresses[nth],
-            };
-            cluster[Node::Coordinator(0)].entry.flag("--alertmanager", format!("http://{address}"));
+        let mut rig = Self::lay_out(Cluster::lay_out(Spec::new(BINARY, CONFIG, 1))?, replicas).await?;
+        for mut address in rig.addresses.clone() {
+            if let Some(is_cut) = is_cut.take() {
+                address = line_to(address, is_cut).await?;
+            }
+            rig.cluster[Node::Coordinator(0)].entry.flag("--alertmanager", format!("http://{address}"));
         }
-        cluster.launch().await?;
+        rig.cluster.launch().await?;
+        Ok(rig)
+    }
+
+    /// Addresses and routes for so many replicas, of which the cluster has yet to be told.
+    pub async fn lay_out(mut cluster: Cluster, replicas: usize) -> Result<Self> {
+        let mut addresses = || (0..replicas).map(|_| cluster.free_address()).collect::<Result<Vec<_>>>();
+        let (addresses, gossip, (receiver, received)) = (addresses()?, addresses()?, start_receiver().await?);
         let rig = Self { cluster, addresses, gossip, received };
         (0..replicas).try_for_each(|nth| rig.route(nth, &receiver))?;
         Ok(rig)
