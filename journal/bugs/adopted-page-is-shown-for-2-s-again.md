@@ -1,6 +1,10 @@
 # An incident that ends just after a restore resolves up to 2 s late at Alertmanager
 
-**Open.** Found by a developer of the judges, with `checks/operations.py --seed 8101 --trial restored-store --trial lone-restored-store`.
+**Fixed** by [the pager's cells](../pager-cells.md): no page is adopted.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+Found by a developer of the judges, with `checks/operations.py --seed 8101 --trial restored-store --trial lone-restored-store`.
 
 **How it shows.** A key was found again after a restore, and recovered 0.4 s later. The webhook had the resolution at once. Alertmanager had it 2 s after the finding, which was up to 0.4 s past that check's deadline, and within the lease that a resolution is allowed.
 

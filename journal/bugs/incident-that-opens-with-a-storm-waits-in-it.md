@@ -1,6 +1,10 @@
 # An incident that opens with a storm waits in its backlog
 
-**Open,** and a sixth as long. Found by the outside review of ff81bee6, by reading.
+**Partly fixed** by [the pager's cells](../pager-cells.md). With `--webhook-concurrency 100` the thousand pages are in time, and otherwise the rule's summary goes first. A group's own page still waits among those that opened with it. The tests are `a_thousand_pages_of_a_fifth_of_a_second_are_taken_in_time_at_the_declared_concurrency` and `a_storm_leaves_worst_first_behind_its_summary_which_resolves_once_every_group_has_a_page`.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+Found by the outside review of ff81bee6, by reading.
 
 **How it showed.** A plain webhook got one page at a time. If each took 0.2 s, the last of 1,000 groups that crossed together was paged after 200 s. Alertmanager and `--batch-webhook` are not affected.
 

@@ -1,6 +1,10 @@
 # After the store is lost, the pages that were open stay open at a webhook
 
-**Partly fixed.** The leader [resolves at webhooks what Alertmanager still holds](../lost-memory.md). With no Alertmanager, no node knows the old ids, and only the receiver can close such a page.
+**Fixed** by [the pager's cells](../pager-cells.md), for a receiver that acts on `SafezoneGeneration`. No node knows the lost ids, so only the receiver can close those pages. The test is `a_webhook_is_told_to_close_the_old_pages_only_once_it_has_every_new_one`.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+The leader [resolves at webhooks what Alertmanager still holds](../lost-memory.md). With no Alertmanager, no node knows the old ids, and only the receiver can close such a page.
 For that, `a_page_whose_store_is_lost_is_resolved_at_a_webhook_with_no_alertmanager` is expected to fail.
 
 ## As it was

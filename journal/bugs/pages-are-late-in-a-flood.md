@@ -1,6 +1,10 @@
 # Other rules' pages were late if the leader was lost in a flood
 
-**Partly fixed.** It is what [the fix for floods](firing-flood-delays-other-pages.md) left.
+**Fixed** by [the pager's cells](../pager-cells.md). A takeover loads nothing, also after a restore. The test is `a_new_leader_pages_a_new_key_at_once_whatever_waits_of_its_rule`.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+It is what [the fix for floods](firing-flood-delays-other-pages.md) left.
 
 Found by a reviewer who tried to break the fix for [a flood that delays other pages](firing-flood-delays-other-pages.md).
 

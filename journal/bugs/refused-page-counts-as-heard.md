@@ -1,6 +1,10 @@
 # A page that a proxy before Alertmanager refuses is lost if its incident ends first
 
-**Partly fixed.** Found by a tester of the connectors, with the script `alertmanager-refused-page-is-lost`. ff81bee6 has it too.
+**Fixed** by [the pager's cells](../pager-cells.md). Only a 2xx for that very page counts, and any leader tries it until then. The test is `a_page_that_is_refused_holds_up_only_its_own_alert_and_is_shown_by_the_next_leader`.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+Found by a tester of the connectors, with the script `alertmanager-refused-page-is-lost`. ff81bee6 has it too.
 
 **How it showed.** For 22 s a proxy answered 403 to the requests that held one rule's alerts. An incident of 8 s within that was never notified. `SafezonePagesUndelivered` was open.
 

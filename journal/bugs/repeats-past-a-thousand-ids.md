@@ -1,6 +1,10 @@
 # A page can come again after more than 1,000 others
 
-**Open.** Known as "Repeats past 1,000 ids". Found by the outside review of ff81bee6, by reading.
+**Fixed** by a requirement: a receiver remembers each alert's last id. The allowance of 1,000 ids is withdrawn, and a restart of every coordinator no longer repeats what fires. The test is `a_takeover_or_a_restart_of_every_coordinator_repeats_nothing`.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+Known as "Repeats past 1,000 ids". Found by the outside review of ff81bee6, by reading.
 
 **How it shows.** A receiver takes a page, and its answer is lost. If it remembers only the last 1,000 ids of all alerts, it can take the next try for a new page.
 

@@ -1,6 +1,10 @@
 # A customer's resolution can wait at a webhook behind a flood of its rule
 
-**Partly fixed.** Found by [the outside check](../outside-check-of-the-mirror.md). The status and the stream are right. The guarantees call it wrong, since the page resolves over a lease late.
+**Partly fixed** by [the pager's cells](../pager-cells.md). The keys of a table go first. Among keys that look alike, no order can favour one. The test is `a_tables_key_pages_and_resolves_before_a_flood_that_looks_just_like_it`.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+Found by [the outside check](../outside-check-of-the-mirror.md). The status and the stream are right. The guarantees call it wrong, since the page resolves over a lease late.
 
 **How it shows.** In `checks/every_key.py --down` at `f51799ce`, floods of made-up keys made 23,000 pages, and the receiver took 10 to 1,000 a second.
 One real key's incident ended just after a takeover. Its page was still open when the run ended, 80 s later.

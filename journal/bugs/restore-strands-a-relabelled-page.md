@@ -1,6 +1,10 @@
 # After a restore, a page whose labels have since been edited is repeated, and is not resolved
 
-**Open.** Found by a tester of the operator's tools, with the scenes `owner` and `confirmed_away`.
+**Fixed** by [the pager's cells](../pager-cells.md). Old pages are found by their annotations, whatever their labels or rule. The one repeat is a stated bias. The tests are `what_still_fires_pages_once_more_and_then_its_old_page_resolves_whatever_its_labels_are` and `an_old_page_with_no_successor_stays_open_until_the_store_says_that_it_may_end`.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+Found by a tester of the operator's tools, with the scenes `owner` and `confirmed_away`.
 
 **How it shows.** A key pages with its row's owner as a label, and the row then gets another owner. The store is restored from before the incident, and mended. If the incident goes on, it pages again.
 The old page resolves at Alertmanager only after 15 minutes, as one that nobody repeats, and never at a webhook. The same goes for the page of a rule that `store confirm` removes.

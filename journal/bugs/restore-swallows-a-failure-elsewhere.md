@@ -1,6 +1,10 @@
 # After a restore, a failure elsewhere notified nobody
 
-**Partly fixed.** A tester saw the cause in the code, and a developer of the pager showed it on real processes. ff81bee6 has the same code.
+**Fixed** by [generations](../generations.md) and [the pager's cells](../pager-cells.md): no page is adopted, so whatever is across after a restore notifies. That an incident which goes on notifies once more is a stated bias. The test is `what_still_fires_pages_once_more_and_then_its_old_page_resolves_whatever_its_labels_are`.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+A tester saw the cause in the code, and a developer of the pager showed it on real processes. ff81bee6 has the same code.
 
 **How it showed.** One site's failure had paged, and the store was wiped or put back from a backup. That site died, before or after the restore. Ten seconds later another site failed.
 The API had a new incident, but Alertmanager notified nobody, since that incident had [adopted the id](../lost-memory.md) of the open page. With no restore it notified. That could happen for the rest of the term.

@@ -76,3 +76,6 @@ So the new leader most likely found all of them on its first cut, and to the pag
 **With a hundred rules**, the benchmark below broke 290 promises at `2da8082a`. [That was its own client](../storm-timeline.md#the-benchmarks-own-delay).
 
     safezone-lab bench many-keys --sites 4 --rate 150000 --format arrow --window 30s --fill 25s --duration 30s --customers 10000 --copies 100 --storm 1000 --faults failovers
+
+**The pager's part is fixed** by [the pager's cells](../pager-cells.md): a new leader pages any key at once, whatever waits of its rule. The tests are `a_new_leader_pages_a_new_key_at_once_whatever_waits_of_its_rule` and
+`a_keys_second_incident_takes_its_earlier_pages_past_the_storm_of_its_rule`. A key that the leader finds on the same cut as a storm is still one of that storm.

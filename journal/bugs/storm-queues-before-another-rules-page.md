@@ -1,6 +1,10 @@
 # A webhook that slowed down in a storm had six pages queued before another rule's
 
-**Partly fixed.** Found by a tester of the connectors, with the script `side-by-side-queues-before-another-rule`. It came with [pages that leave side by side](incident-that-opens-with-a-storm-waits-in-it.md), and was never released.
+**Fixed** by [the pager's cells](../pager-cells.md). A webhook's concurrency is declared, and is 1 by default. The test is `a_receiver_with_one_worker_never_has_a_second_page_of_a_storm_queued`.
+
+The rest of this page describes the bug as it stood at `b222729a`.
+
+Found by a tester of the connectors, with the script `side-by-side-queues-before-another-rule`. It came with [pages that leave side by side](incident-that-opens-with-a-storm-waits-in-it.md), and was never released.
 
 **How it showed.** A receiver with one worker took 30 ms for each of a storm's first 60 pages, and then 3 s. Another rule's page was taken after 20.7 s, where ff81bee6 needed 5.7 s.
 

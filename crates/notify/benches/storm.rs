@@ -1,14 +1,15 @@
 //! How long a storm takes to reach each kind of receiver, and how long a new incident of the same rule takes meanwhile.
 //!
-//!     cargo bench -p safezone-notify --bench storm -- 100000 [alertmanager|batches|webhook] [URL]
+//!     cargo bench -p safezone-notify --bench storm -- 100000 [alertmanager|batches|webhook] [URL] [--takeovers]
 //!
 //! The store is in memory and commits 50,000 changes a second. The receivers only count, and answer at once.
+//! There is a leader and a standby. With `--takeovers` they change places every 3 s, just before a new incident.
 //! With the URL of a real Alertmanager, they pass each request on to that first. The most memory is that of all runs so far.
 
 #![allow(clippy::unwrap_used, reason = "a benchmark makes its own data")]
 
-use std::collections::HashSet;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::http::{HeaderMap, Method, Uri};
 use reqwest::Url;
 use safezone_notify::{Health, News, Notifier, NotifyArgs, Source};
-use safezone_protocol::store::{Rules, Stored};
+use safezone_protocol::store::{AlertState, Rules, Stored};
 use safezone_protocol::{Change, Decision, Epoch, Group, Incident, Status, Term, Tick};
 use safezone_rules::RuleSet;
 use safezone_store::Published;
@@ -29,19 +30,26 @@ const COMMIT_EVERY: Duration = Duration::from_millis(100);
 const CHANGES_PER_COMMIT: usize = 5000;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 
-struct Leader {
-    stored: Stored,
+struct Store {
+    term: AtomicU64,
+    stored: Mutex<Stored>,
     changes: Mutex<Vec<Published>>,
+    notes: Mutex<HashMap<String, Vec<u8>>>,
     saved_bytes: AtomicUsize,
 }
 
-impl Leader {
+/// It leads the odd terms, or the even ones.
+struct Coordinator(Arc<Store>, u64);
+
+impl Store {
     fn open_incidents(&self, keys: impl Iterator<Item = usize>, at_unix_ms: u64) {
         let mut changes = self.changes.lock().unwrap();
         let found = Decision { value: Some(0.5), across: true, sums: vec![100, 50], ..Decision::default() };
+        let mut stored = self.stored.lock().unwrap();
+        stored.term = Term(self.term.load(Relaxed));
         for key in keys {
-            let epoch = Epoch(Epoch::start_of(Term(1)).0 + changes.len() as u64 + 1);
-            changes.push(Published::from(Change {
+            let epoch = Epoch(stored.epoch.max(Epoch::start_of(stored.term)).0 + 1);
+            let change = Change {
                 epoch,
                 rule: "errors".into(),
                 group: Group([("key".into(), key.to_string())].into()),
@@ -51,18 +59,23 @@ impl Leader {
                 incident: Some(Incident { id: epoch, ..Incident::opening_at(Tick::at(at_unix_ms)) }),
                 holders: Vec::new(),
                 scopes: Vec::new(),
-            }));
+            };
+            stored
+                .alerts
+                .set(change.alert(), Some(AlertState { incident: change.incident, ..AlertState::default() }));
+            stored.epoch = epoch;
+            changes.push(change.into());
         }
     }
 }
 
-impl Source for Leader {
+impl Source for Coordinator {
     fn leading(&self) -> Option<Term> {
-        Some(Term(1))
+        Some(Term(self.0.term.load(Relaxed))).filter(|term| term.0 % 2 == self.1)
     }
 
     fn following(&self) -> Option<Term> {
-        None
+        Some(Term(self.0.term.load(Relaxed))).filter(|term| term.0 % 2 != self.1)
     }
 
     async fn give_way(&self) {}
@@ -78,9 +91,9 @@ impl Source for Leader {
     }
 
     fn news(&self, after: Epoch) -> News {
-        let all = self.changes.lock().unwrap();
+        let all = self.0.changes.lock().unwrap();
         let changes = all[all.partition_point(|change| change.epoch() <= after)..].to_vec();
-        News { stored: self.stored.clone(), changes, has_gap: false }
+        News { stored: self.0.stored.lock().unwrap().clone(), changes, has_gap: false }
     }
 
     fn health(&self) -> Option<Health> {
@@ -91,13 +104,15 @@ impl Source for Leader {
         Vec::from_iter((0..3).map(|nth| format!("http://coordinator-{nth}")))
     }
 
-    async fn load(&self, _: &str) -> Option<Vec<u8>> {
-        None
+    async fn load(&self, name: &str) -> Option<Vec<u8>> {
+        self.0.notes.lock().unwrap().get(name).cloned()
     }
 
-    async fn save(&self, _: Term, _: &str, note: Vec<u8>) -> bool {
-        self.saved_bytes.fetch_add(note.len(), Relaxed);
-        true
+    async fn save(&self, term: Term, name: &str, note: Vec<u8>) -> bool {
+        self.0.saved_bytes.fetch_add(note.len(), Relaxed);
+        let leads = self.leading() == Some(term);
+        self.0.notes.lock().unwrap().extend(leads.then(|| (name.to_owned(), note)));
+        leads
     }
 }
 
@@ -131,14 +146,16 @@ async fn measure(name: &str, keys: usize, args: impl FnOnce(Vec<Url>) -> NotifyA
         return;
     }
     let rules = Rules { version: 1, set: Arc::new(RuleSet::parse(CONFIG).unwrap()) };
-    let leader = Arc::new(Leader {
-        stored: Stored::new(rules, Arc::default()),
-        changes: Mutex::default(),
-        saved_bytes: 0.into(),
-    });
+    let (stored, (changes, notes, saved_bytes)) =
+        (Stored::new(rules, Arc::default()).into(), Default::default());
+    let store = Arc::new(Store { term: 1.into(), stored, changes, notes, saved_bytes });
     let (url, arrivals) = receiver().await;
-    let notifier = Notifier::new(&args(vec![url]), &mut Default::default()).unwrap();
-    let paging = tokio::spawn(notifier.run(leader.clone()));
+    let (args, mut paging) = (args(vec![url]), tokio::task::JoinSet::new());
+    for parity in [0, 1] {
+        let notifier = Notifier::new(&args, &mut Default::default()).unwrap();
+        paging.spawn(notifier.run(Arc::new(Coordinator(store.clone(), parity))));
+    }
+    let has_takeovers = std::env::args().any(|word| word == "--takeovers");
     tokio::time::sleep(Duration::from_secs(1)).await;
 
     let (began, began_ms, mut later) = (Instant::now(), safezone_net::now().unix_ms, Vec::new());
@@ -147,16 +164,16 @@ async fn measure(name: &str, keys: usize, args: impl FnOnce(Vec<Url>) -> NotifyA
     let heard = || arrivals.lock().unwrap().0.len();
     for nth in (1..).take_while(|_| began.elapsed() < GIVE_UP_AFTER) {
         pace.tick().await;
-        leader.open_incidents(storm.by_ref().take(CHANGES_PER_COMMIT), began_ms);
+        store.term.fetch_add((has_takeovers && nth % 30 == 0).into(), Relaxed);
+        store.open_incidents(storm.by_ref().take(CHANGES_PER_COMMIT), began_ms);
         if heard() == keys + later.len() {
             break;
         } else if nth % 5 == 0 && heard() < keys {
-            leader.open_incidents([keys + later.len()].into_iter(), safezone_net::now().unix_ms);
+            store.open_incidents([keys + later.len()].into_iter(), safezone_net::now().unix_ms);
             later.push(Instant::now());
         }
     }
-    paging.abort();
-    let _ = paging.await;
+    paging.shutdown().await;
     let (_, times) = &*arrivals.lock().unwrap();
     let (of_storm, of_later): (Vec<(_, _)>, Vec<_>) = times.iter().partition(|(key, _)| *key < keys);
     let last = of_storm.last().map(|(_, at)| *at - began).unwrap_or_default();
@@ -166,7 +183,7 @@ async fn measure(name: &str, keys: usize, args: impl FnOnce(Vec<Url>) -> NotifyA
         "{name}: {} of {keys} in {last:.2?}; {} of {} later incidents, within {worst:.2?}",
         counts[0], counts[1], counts[2]
     );
-    let ((cpu, most_mib), saved_mib) = (usage(), leader.saved_bytes.load(Relaxed) >> 20);
+    let ((cpu, most_mib), saved_mib) = (usage(), store.saved_bytes.load(Relaxed) >> 20);
     println!(
         "    {:.2?} of processor time, at most {most_mib} MiB, {saved_mib} MiB of notes",
         cpu - cpu_before

@@ -96,8 +96,11 @@ impl PagingState {
         let mut named = Vec::from_iter(addresses.iter().map(|it| it.receiver.clone()));
         named.extend((alertmanagers > 0).then(|| ALERTMANAGER.to_owned()));
         takeover::set_receivers(book, now_ms, &named, &moved);
-        if is_new_generation && book.stored.generation().is_restore() {
-            addresses.iter().for_each(|it| summaries::announce_generation(book, now_ms, &it.receiver));
+        let was_away = |name| cells.receivers.get(name).is_some_and(|it| it.absent_since_ms.is_some());
+        for Address { receiver, .. } in
+            addresses.iter().filter(|it| is_new_generation || was_away(&it.receiver))
+        {
+            summaries::announce_generation(book, now_ms, receiver);
         }
         // Notes that the store has never had are saved whole: this replica's own, or those made from an earlier release's.
         book.has_new_writing |= writing.version != cells.writing;

@@ -133,7 +133,7 @@ pub(super) fn note_storm(
     }
 }
 
-/// Tells a webhook that the store was restored.
+/// Tells a webhook that the store was restored, if it was.
 pub(super) fn announce_generation(book: &mut Book, now_ms: u64, receiver: &str) {
     let words = format!(
         "The store was restored, and generation {} has begun. Whatever still fires is paged again. When this resolves, close every page of an earlier generation",
@@ -141,7 +141,10 @@ pub(super) fn announce_generation(book: &mut Book, now_ms: u64, receiver: &str) 
     );
     match open_one(book, "", Kind::Generation, receiver) {
         Some(id) => book.rewrite("", id, |alert| alert.evidence.summary = words),
-        None => _ = open(book, now_ms, "", Kind::Generation, receiver, words),
+        None if book.stored.generation().is_restore() => {
+            _ = open(book, now_ms, "", Kind::Generation, receiver, words)
+        }
+        None => {}
     }
 }
 

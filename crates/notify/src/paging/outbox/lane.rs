@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use super::Outcome;
 use crate::paging::page::{Ids, Subject};
 use crate::paging::queue::{Entry, Queue};
-use crate::paging::shelf::{Account, Event, Shelf};
+use crate::paging::shelf::{Account, Event, FEW, Shelf};
 
 /// A page that fails is tried after this pause so many times, and then ever less often, up to the longest pause.
 const FIRST_PAUSE_MS: u64 = 50;
@@ -26,7 +26,8 @@ const REFUSED_PAUSE_MS: u64 = 5;
 struct Failure {
     tries: u32,
     pause_ms: u64,
-    /// How many pages the receiver had taken when this one last failed.
+    /// How many pages the receiver had taken when this one first failed, and when it last did.
+    first_deliveries: u64,
     deliveries: u64,
 }
 
@@ -116,6 +117,21 @@ impl Lane {
         (self.streak, self.fresh_due_ms) = (0, 0);
     }
 
+    /// The receiver takes pages again, after so many `deliveries`. Those that have failed only since may have failed for no fault of their own.
+    pub fn note_return(&mut self, deliveries: u64) {
+        let is_due = |it: &(_, _, Subject)| self.failed[&it.2].first_deliveries == deliveries;
+        let due = Vec::from_iter(self.retries.extract_if(.., is_due));
+        if !due.is_empty() {
+            (self.fresh_due_ms, self.retry_due_ms) = (0, 0);
+        }
+        self.retries.extend(due.into_iter().map(|(tries, _, subject)| (tries, 0, subject)));
+    }
+
+    /// Whether its pages wait for no storm.
+    pub fn is_short(&self) -> bool {
+        self.queue.len() <= FEW
+    }
+
     /// The request with these alerts has failed. The receiver has taken so many `deliveries` in all.
     pub fn note_failure(&mut self, now_ms: u64, subjects: &[Subject], outcome: Outcome, deliveries: u64) {
         if self.failed.contains_key(&subjects[0]) {
@@ -127,17 +143,15 @@ impl Lane {
             self.streak += 1;
         }
         for &subject in subjects {
-            let failure = self.failed.entry(subject).or_insert(Failure { deliveries, ..Failure::default() });
+            let first = Failure { first_deliveries: deliveries, deliveries, ..Failure::default() };
+            let failure = self.failed.entry(subject).or_insert(first);
             let [least, most] = match outcome {
                 Outcome::TimedOut if deliveries > failure.deliveries => HANGING_PAUSES_MS,
                 _ if failure.tries < QUICK_TRIES => [FIRST_PAUSE_MS; 2],
                 _ => [FIRST_PAUSE_MS, LONGEST_PAUSE_MS],
             };
-            *failure = Failure {
-                tries: failure.tries.saturating_add(1),
-                pause_ms: (2 * failure.pause_ms).clamp(least, most),
-                deliveries,
-            };
+            (failure.tries, failure.deliveries) = (failure.tries.saturating_add(1), deliveries);
+            failure.pause_ms = (2 * failure.pause_ms).clamp(least, most);
             self.retries.insert((failure.tries, now_ms + failure.pause_ms, subject));
         }
     }

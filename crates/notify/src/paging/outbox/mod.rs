@@ -90,6 +90,7 @@ pub(super) struct Outbox {
     /// The pages that were given up with that epoch. They may still arrive, and only a later epoch shows that they are older
     /// than their alerts' next pages.
     given_up: Vec<Pick>,
+    is_failing: bool,
     due_ms: u64,
     deliveries: u64,
     /// How long the last few answers took, newest first.
@@ -179,6 +180,9 @@ impl Outbox {
     /// Takes in what became of a request. The next note to be made has the number `note`.
     pub fn settle(&mut self, book: &mut Book, now_ms: u64, request: u64, outcome: Outcome, note: u64) {
         let Some(Request { rule, events, left_ms }) = self.open.remove(&request) else { return };
+        if std::mem::replace(&mut self.is_failing, outcome != Outcome::Taken) && outcome == Outcome::Taken {
+            self.lanes.values_mut().for_each(|lane| lane.note_return(self.deliveries));
+        }
         let (lane, account) =
             (self.lanes.entry(rule.clone()).or_default(), book.account(&rule, &self.receiver));
         if outcome == Outcome::TimedOut {
@@ -190,12 +194,15 @@ impl Outbox {
         }
         self.given_up.retain(|_| !self.open.is_empty());
         if outcome == Outcome::Taken {
-            for (subject, event, _) in events {
+            for &(subject, event, _) in &events {
                 account.acknowledge(event);
                 lane.note_taken(subject, note);
                 self.deliveries += 1;
             }
             self.due_ms = 0;
+            // An incident that is already over has its resolution waiting for the note.
+            self.needs_note |=
+                lane.is_short() && book.shelves[&rule].ended.contains(events[0].1.id) && !events[0].1.is_end;
             return;
         }
         for (_, event, was_tried) in &events {

@@ -108,7 +108,8 @@ fn beyond_the_bound_a_summary_stands_for_the_finished_incidents_that_were_never_
 fn no_summary_stands_for_a_page_that_the_last_leader_may_have_delivered() {
     let mut world = World::with(Capacity { batch: 1, concurrency: 1 }, 1);
     world.turn("keyed", 0..700);
-    world.run(50);
+    // By then the storm's summary is in the store, and the pages go on.
+    world.run(200);
     world.saves_notes = false;
     world.run(10_000);
     assert!((400..700).contains(&world.heard.len()), "{} left", world.heard.len());

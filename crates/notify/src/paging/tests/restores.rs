@@ -140,3 +140,18 @@ fn a_copy_of_the_store_that_is_another_fleet_touches_none_of_the_first_ones_page
     world.settle();
     assert_eq!((world.told(), world.open_in_alertmanager()), (vec!["+plain".into()], 1));
 }
+
+#[test]
+fn a_webhook_that_no_flag_named_at_the_restore_is_told_of_it_when_it_is_back() {
+    let mut world = World::new();
+    let backup = world.disk.clone();
+    world.turn("plain", 0..1);
+    world.settle();
+    world.name_webhooks(&[]);
+    world.restore(backup, false);
+    world.run(1000);
+    world.name_webhooks(&["http://pager"]);
+    world.fail_over(true);
+    world.settle();
+    assert!(world.told().contains(&"-SafezoneGeneration".into()), "{:?}", world.told());
+}

@@ -138,15 +138,24 @@ fn a_batch_that_is_refused_for_one_page_holds_up_no_other() {
 }
 
 #[test]
-fn every_rule_has_its_pages_within_a_second_or_two_of_a_receivers_return() {
-    let mut world = World::new();
-    world.webhook = always(DOWN);
-    ["plain", "other", "keyed"].into_iter().for_each(|rule| world.turn(rule, 0..1));
-    world.turn("keyed", 1..10);
-    world.run(600_000);
-    world.webhook = always(Answer::Takes);
-    world.run(1500);
-    assert_eq!(world.told().len(), 12);
+fn every_rule_has_its_turn_as_soon_as_a_receiver_is_back() {
+    for outage_ms in (5000..6000).step_by(130) {
+        let mut world = World::new();
+        world.webhook = always(DOWN);
+        for rule in ["plain", "other", "plain"] {
+            world.turn(rule, 0..1);
+            world.run(300);
+        }
+        world.turn("keyed", 0..500);
+        world.run(outage_ms);
+        world.webhook = always(Answer::Takes);
+        world.run(1500);
+        let first = &world.told()[..12];
+        assert!(
+            ["+plain", "-plain", "+other 0"].iter().all(|it| first.contains(&it.to_string())),
+            "{first:?}"
+        );
+    }
 }
 
 #[test]
