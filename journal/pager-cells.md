@@ -1,0 +1,61 @@
+# The pager keeps a state, and not a queue
+
+## The problem
+
+Twelve known issues had one cause: delivery was a queue of pages that only the leader held, and only the store knew whose a page was.
+
+- A new leader had to load a rule's checkpoint and replay its changes before it could page for that rule. A Bloom filter let most new keys past. In a storm of a million, one that it did not let past took 25 s at Alertmanager and over 90 s at a webhook.
+- A queue must be bounded. Beyond 50,000 pages of a rule, or two million changes, finished incidents were dropped with a line in the log.
+- After a restore, pages were adopted by guessing whether an incident was the same, and forgotten ones were found by their labels. An edit of labels stranded them.
+- A webhook's concurrency was probed, which queued a storm's pages at a receiver with one worker.
+
+[The manual](../docs/internals/pager.md) says how it works now. This page says why.
+
+## What is saved
+
+Three designs were weighed. Only the last was built, so the figures for the first two are estimates.
+
+| | What the leader writes | For a storm of a million | Why not |
+|---|---|---|---|
+| Whole cells, in shards by key | Each page in words, with each receiver's acknowledgement | Some 600 MB of JSON, and every shard is dirty at each save | It is the old checkpoint again, and each standby would have to parse it |
+| Whole cells, in segments by order of delivery | The same, but acknowledgements touch few segments | 4,000 notes, before the webhook may have the last page | A new key needs a way past the segments that wait to be written, and a replay needs tombstones. Those were the old intake and the old early pages |
+| **Sets of ids** | Which incidents each receiver has acknowledged | At most 125 kB for a set, and a few bytes while ids are acknowledged in order | Chosen |
+
+The store already has every page, in columns at 20 bytes a key, and every replica already holds it. So a page is a handle on its changes, and is put into words as it leaves. That removed more than the notes:
+taking in a change became cheap enough that changes need no queue of their own, and nothing has to go past one.
+
+What it costs:
+
+- The store keeps the records that pages point to. That is bounded by 50,000 finished incidents or 64 MiB for each rule and receiver, and by the pages that a receiver holds open.
+- Standbys now hold the pages too, and so does a fleet that pages nobody.
+- Labels must outlast an edit, and are no longer saved with each page. The note has each distinct set of templates and row cells, with its pages' ids. A rule whose labels read a column that differs for every key makes that list as long as its open pages.
+- A page is worded by the rule as it ran when the change was read. After a restart of every coordinator that is the present rule, so a finished incident that waited through an edit of its limit names the new limit.
+
+## Summaries, and the pages that may have been sent
+
+A summary may stand only for a page that the receiver has surely never had, or that page stays open there for good. A new leader cannot know what the last one sent after its last note.
+
+- Taking every unheard page of an earlier term for sent is safe, but then a storm that meets a takeover is never summed up.
+- Taking the first so many in the order for sent needs the same order at every replica, which a cold start does not give.
+- So each note names the pages that may leave next, and a page that opened within 5,000 epochs after the note needs no name. This is the old window, without its part in the promise about 1,000 ids. `no_summary_stands_for_a_page_that_the_last_leader_may_have_delivered` shows it.
+
+A request that got no answer also makes its page one that may have been sent. While a receiver is away, one new page a second is tried, so the bound can be passed at that rate.
+
+A summary first resolved as soon as it had been heard. By reading, a slow receiver would then get a new one at each look, so it stays open until the receiver has caught up, and its count grows.
+
+## When a storm gets its summary
+
+The design asks for a summary first when a plain webhook cannot take a storm in 3 s. The first version guessed 30 ms for a page until it had an answer. That gave a summary to a receiver that takes a thousand pages in a fraction of a second, whenever the storm was a leader's first work.
+It now goes by the quickest of the last four answers, and by 1 ms before the first. So a leader that has yet to page sends a slow receiver one page, and then the summary.
+
+## What was left as it is
+
+- **Only the leader sends.** A standby that sent an unacknowledged page could take a webhook's epoch back, which is the third promise. So [a leader whose posts alone fail](bugs/leader-whose-posts-fail-is-replaced-late.md) is still replaced after 20 s.
+- **The `incident` label.** Alertmanager 0.25 notifies nobody of a second incident under the same labels.
+- **A backup's waiting pages** may have been delivered since, or not. Sending them repeats finished incidents, and dropping them is silent. They are counted in a summary, and resolved.
+
+## What the tests found
+
+- A page's annotations were filled in from the present table. When a row was removed, the resolution that this caused had lost the row's words. A page now falls back on the table as of its last change.
+- Explanations were kept in memory alone, and a restart changed them. They are saved with the tickets.
+- One of the first 150 seeds of the seeded test left a page open at Alertmanager. Its model never gave a keyed rule a status of its own, which the leader waits for before it resolves a page from before its own start. Every real term gives one, so the model now does too.
