@@ -26,5 +26,5 @@ fn each_source_that_lags_for_a_while_has_one_ticket_through_a_takeover_and_its_s
     story.expect(6, "", &[]);
     story.expect(20, "", &["+SafezoneSiteMissing oslo"]);
     (story.lagging_sources, story.oslo.present) = (lagging(&["web-2"]), true);
-    story.expect(30, "", &["-SafezoneSiteMissing oslo", CLOSES]);
+    story.expect(30, "", &[CLOSES, "-SafezoneSiteMissing oslo"]);
 }
