@@ -108,8 +108,9 @@ impl Sources {
                 shares = Some(self.shares_of(rules, rule));
                 continue;
             };
-            return lacking
-                .for_each(|(id, own)| _ = own.insert(key, shares.get(&id).copied().unwrap_or(1.0)));
+            // A source that has been retired, or has no weights, keeps the greatest share that it had of any rule.
+            let greatest = |own: &super::Shares| own.values().copied().reduce(f64::max).unwrap_or(1.0);
+            return lacking.for_each(|(id, own)| _ = own.insert(key, shares.get(&id).copied().unwrap_or_else(|| greatest(own))));
         }
     }
 

@@ -161,6 +161,17 @@ fn a_source_within_the_tolerance_expires_and_any_other_is_waited_for() {
 }
 
 #[test]
+fn a_retired_servers_hole_stays_as_small_for_a_rule_that_is_added_later() {
+    let mut rig = Rig::new(COUNT);
+    rig.serve(70, 0..10);
+    rig.serve(10, 1..10);
+    assert!(rig.sources.retire(rig.tick, "web-0"));
+    rig.rules = RuleSet::parse(&COUNT.replace("1m", "2m")).unwrap();
+    rig.serve(1, 1..10);
+    assert!(rig.gaps[0].is_empty(), "{:?}", rig.gaps);
+}
+
+#[test]
 fn a_source_that_says_it_is_down_never_expires() {
     let mut rig = Rig::new(&format!("source_expiry = '10s'\n{COUNT}"));
     rig.serve(70, 0..10);
