@@ -110,7 +110,9 @@ impl Sources {
             };
             // A source that has been retired, or has no weights, keeps the greatest share that it had of any rule.
             let greatest = |own: &super::Shares| own.values().copied().reduce(f64::max).unwrap_or(1.0);
-            return lacking.for_each(|(id, own)| _ = own.insert(key, shares.get(&id).copied().unwrap_or_else(|| greatest(own))));
+            return lacking.for_each(|(id, own)| {
+                _ = own.insert(key, shares.get(&id).copied().unwrap_or_else(|| greatest(own)))
+            });
         }
     }
 

@@ -55,6 +55,8 @@ pub(super) struct Spell {
     /// The last tick at which they were most of the source's last 10 s.
     outnumbered: Option<Tick>,
     is_growing: bool,
+    /// Whether the source's last batch was a good one.
+    has_paused: bool,
     has_ended: bool,
 }
 
@@ -115,6 +117,7 @@ impl TurnedAway {
         match (place, is_bad) {
             (Some(place), true) => {
                 let spell = &mut self.spells[place];
+                spell.has_paused = false;
                 (spell.through, spell.rejected, spell.late) =
                     (tick, spell.rejected.saturating_add(rejected), spell.late.saturating_add(late));
             }
@@ -126,6 +129,7 @@ impl TurnedAway {
                 usual,
             )),
             (Some(place), false) if good > 0 && !self.spells[place].is_growing => self.end(place),
+            (Some(place), false) if good > 0 => self.spells[place].has_paused = true,
             _ => {}
         }
     }
@@ -164,41 +168,44 @@ impl TurnedAway {
                 spell.outnumbered.is_some_and(|it| tick.since(it) < lease_ticks) && are_outnumbered(1.5);
             let was_growing = std::mem::replace(&mut spell.is_growing, is_growing);
             spell.has_ended = was_growing && !is_growing;
-            has_changed |= was_growing != is_growing || (is_growing && spell.through > self.judged);
+            let lasts =
+                spell.through > self.judged && (is_growing || spell.through.since(spell.from) > SECOND);
+            has_changed |= was_growing != is_growing || lasts;
         }
         self.judged = tick;
         has_changed
     }
 
     /// The gaps of the rule whose sums have this fingerprint, and whose shortest window begins at `start`.
-    pub fn gaps(&self, rule: u64, start: Tick, tick: Tick, tolerance: f64) -> impl Iterator<Item = Gap> {
+    pub fn gaps(&self, rule: u64, start: Tick, tick: Tick, tolerance: f64) -> Vec<Gap> {
         let [good, rejected, late] = self.tallies.each_ref().map(|it| it.at(tick.0));
-        let fill_window = rejected + late > good.max(STRAYS[0] as f64);
-        let of_window = fill_window.then(|| Gap {
-            cause: cause(late > rejected),
+        let mut lasting = (rejected + late > good.max(STRAYS[0] as f64)).then(|| cause(late > rejected));
+        let mut gaps = Vec::new();
+        for spell in self.spells.iter().filter(|it| it.from <= tick) {
+            let lines = spell.rejected.saturating_add(spell.late) as f64;
+            let per_tick = lines / (spell.through.since(spell.from) + 1).max(SECOND) as f64;
+            let share = spell.shares.get(&rule).copied().unwrap_or(1.0) * (per_tick / spell.usual).min(1.0);
+            let cause = cause(spell.late > spell.rejected);
+            let forbids_safe = spell.is_growing && spell.through >= start.min(tick - LATE_SPAN_TICKS);
+            lasting = forbids_safe.then(|| cause.clone()).or(lasting);
+            if forbids_safe || exceeds(share, tolerance) {
+                let (from, through, is_growing) =
+                    (spell.from, spell.through.min(tick), forbids_safe && !spell.has_paused);
+                gaps.push(Gap { cause, from, through, is_growing, part: Part::of(share), ..Gap::WHOLE });
+            }
+        }
+        // Good records are coming again, so the ticks to come lack nothing. They do not outnumber the others yet.
+        let lasting = lasting.filter(|_| !gaps.iter().any(|gap| gap.is_growing));
+        let empty = |cause| Gap {
+            cause,
             from: tick,
             through: tick,
             is_growing: true,
             part: Part::of(0.0),
             ..Gap::WHOLE
-        });
-        let spells = self.spells.iter().filter(move |it| it.from <= tick).filter_map(move |spell| {
-            let per_tick = spell.rejected.saturating_add(spell.late) as f64
-                / (spell.through.since(spell.from) + 1).max(SECOND) as f64;
-            let share = spell.shares.get(&rule).copied().unwrap_or(1.0) * (per_tick / spell.usual).min(1.0);
-            let is_growing = spell.is_growing && spell.through >= start;
-            (is_growing || exceeds(share, tolerance)).then(|| Gap {
-                cause: cause(spell.late > spell.rejected),
-                from: spell.from,
-                through: spell.through.min(tick),
-                is_growing,
-                part: Part::of(share),
-                ..Gap::WHOLE
-            })
-        });
-        let mut gaps = Vec::from_iter(spells);
-        gaps.extend(of_window.filter(|_| !gaps.iter().any(|gap| gap.is_growing)));
-        gaps.into_iter()
+        };
+        gaps.extend(lasting.map(empty));
+        gaps
     }
 
     pub fn move_ticks(&mut self, window_ticks: u64, moved: impl Fn(Tick) -> Tick) {
@@ -214,8 +221,20 @@ impl TurnedAway {
 
 impl Spell {
     fn new(source: u64, from: Tick, through: Tick, [rejected, late]: [u64; 2], usual: f64) -> Self {
-        let (shares, outnumbered, is_growing, has_ended) = Default::default();
-        Self { source, from, through, rejected, late, usual, shares, outnumbered, is_growing, has_ended }
+        let (shares, outnumbered, is_growing, has_paused, has_ended) = Default::default();
+        Self {
+            source,
+            from,
+            through,
+            rejected,
+            late,
+            usual,
+            shares,
+            outnumbered,
+            is_growing,
+            has_paused,
+            has_ended,
+        }
     }
 }
 

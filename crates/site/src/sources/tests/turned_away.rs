@@ -43,6 +43,15 @@ fn a_site_that_rejects_most_records_is_blind_through_silence_and_a_restart_until
 }
 
 #[test]
+fn a_short_window_is_not_safe_while_most_of_ten_seconds_were_late_and_lacks_none_of_the_good_time_after() {
+    let mut rig = Rig::new(&COUNT.replace("1m", "3s"));
+    for (seconds, lines) in [(20, [100, 0, 0]), (12, [0, 0, 100]), (4, [100, 0, 0])] {
+        rig.offer(seconds, lines);
+    }
+    assert_eq!((rig.is_safe(), rig.lacks()), (false, 0.0));
+}
+
+#[test]
 fn a_rule_is_not_safe_while_its_window_has_more_such_lines_than_records() {
     let mut rig = rig_with_history(100);
     rig.offer(70, [0, 100, 0]);
