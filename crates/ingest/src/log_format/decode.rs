@@ -7,7 +7,7 @@ use super::container::{Envelope, Pieces};
 use super::kind::Kind;
 use super::reading::{Reader, Unread};
 use super::template::{Escape, Template};
-use super::{LogFormat, content, is_json, lines, named};
+use super::{LogFormat, content, is_json, lines, named, syslog};
 use crate::paths::Place;
 use crate::records::Row;
 use crate::texts::Dictionaries;
@@ -85,31 +85,68 @@ fn sources(template: &Template) -> impl Iterator<Item = (&str, Source)> {
 }
 
 impl LineReader<'_> {
-    /// A blank line, or a header of a W3C log, is no record and no flaw.
+    /// A blank line, a header of a W3C log, or a message of a known server is no record and no flaw. A line is read as
+    /// it stands if it can be; or else without syslog's header; or else with each run of spaces as one.
     fn take(&mut self, line: &[u8], number: usize) -> Result<(), DecodeError> {
         if line.is_empty() || is_w3c_header(line) {
             return Ok(());
         }
         // A value can begin as JSON does only if its quotes are not escaped.
         let Some(template) = self.template.filter(|it| it.escape == Escape::None || !is_json(line)) else {
-            return self.json.take_line(line, number).map(drop);
+            return self.json.take_line(syslog::message(line).unwrap_or(line), number).map(drop);
         };
-        let closed = template.cuts_requests.then(|| named::closed(line)).flatten();
-        let line = closed.as_deref().unwrap_or(line);
-        match self.text.read(template, line).and_then(|values| in_their_places(template, line, values)) {
-            Ok(values) => {
-                self.row.reset(&self.json.inherited);
-                for &(place, source) in &self.fields {
-                    if let Some(value) = source.value(template, line, values) {
-                        self.row.set(place, |slot| slot.text(&value));
-                    }
-                }
-                self.json.records.push(number, &self.row)
+        let mut outcome = self.read(template, line);
+        if let Err(unread) = outcome {
+            let message = syslog::message(line);
+            if let Some(json) = message.filter(|it| template.escape == Escape::Backslash && is_json(it)) {
+                return self.json.take_line(json, number).map(drop);
+            } else if line.trim_ascii().is_empty()
+                || template.is_named && named::is_message(message.unwrap_or(line))
+            {
+                return Ok(());
             }
-            Err(_) if line.trim_ascii().is_empty() => Ok(()),
+            // Where a text of nginx's has several readings, a client may have sent the spaces.
+            let is_padded = match unread {
+                Unread::NoReading(_) => true,
+                Unread::SeveralReadings(index) => matches!(
+                    &template.variables[index..],
+                    [one, next, ..] if one.end == b" " && [one.kind, next.kind] == [Kind::Own; 2]
+                ),
+            };
+            let unpadded = unpadded(message.unwrap_or(line)).filter(|_| is_padded);
+            let mut others = message.map(Cow::from).into_iter().chain(unpadded.map(Cow::from));
+            outcome = others.find_map(|line| self.read(template, &line).ok()).ok_or(unread);
+        }
+        match outcome {
+            Ok(()) => self.json.records.push(number, &self.row),
             Err(unread) => self.json.records.reject(number, || reason(unread, template)),
         }
     }
+
+    /// Fills the row from a line of text.
+    #[inline]
+    fn read(&mut self, template: &Template, line: &[u8]) -> Result<(), Unread> {
+        let closed = template.cuts_requests.then(|| named::closed(line)).flatten();
+        let line = closed.as_deref().unwrap_or(line);
+        let values = in_their_places(template, line, self.text.read(template, line)?)?;
+        self.row.reset(&self.json.inherited);
+        for &(place, source) in &self.fields {
+            if let Some(value) = source.value(template, line, values) {
+                self.row.set(place, |slot| slot.text(&value));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A line without the spaces that pad its columns, if it has any. Those within quotes stay.
+fn unpadded(line: &[u8]) -> Option<Vec<u8>> {
+    let (mut is_quoted, mut last) = (false, b' ');
+    let is_kept = |byte: &u8| {
+        is_quoted ^= *byte == b'"' && last != b'\\';
+        std::mem::replace(&mut last, *byte) != b' ' || *byte != b' ' || is_quoted
+    };
+    Some(Vec::from_iter(line.iter().copied().filter(is_kept))).filter(|it| it.len() < line.len())
 }
 
 impl Source {
@@ -122,6 +159,12 @@ impl Source {
     ) -> Option<Cow<'a, [u8]>> {
         let (Self::Variable(variable) | Self::RequestPart { variable, .. }) = self;
         let mut value = &line[values[variable].clone()];
+        // A column of one's own may be padded.
+        if template.variables[variable].kind == Kind::Own && template.variables[variable].fence.is_none() {
+            while let [b' ', rest @ ..] | [rest @ .., b' '] = value {
+                value = rest;
+            }
+        }
         if let Self::RequestPart { part, .. } = self {
             value = value.trim_ascii_end();
             let (first, last) = (memchr::memchr(b' ', value)?, memchr::memrchr(b' ', value)?);

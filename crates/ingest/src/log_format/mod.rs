@@ -7,6 +7,7 @@ mod forced;
 mod kind;
 mod named;
 mod reading;
+mod syslog;
 mod template;
 
 use std::str::FromStr;
@@ -110,7 +111,12 @@ fn template(source: &str) -> Result<Option<Template>, LogFormatError> {
     if let Some(text) = named::format(source.trim()) {
         let template = Template::parse(&text, Escape::Backslash, Kind::One(Item::AnyWord))?;
         let duration = template.variables.iter().position(|it| it.name == "duration_ms");
-        return Ok(Some(Template { duration, cuts_requests: named::cuts_requests(&text), ..template }));
+        return Ok(Some(Template {
+            duration,
+            cuts_requests: named::cuts_requests(&text),
+            is_named: true,
+            ..template
+        }));
     }
     let (text, escape) =
         directive::parse(source)?.unwrap_or_else(|| (source.replace(r"\t", "\t"), Escape::Backslash));

@@ -1,5 +1,9 @@
 //! The formats that servers write by default, in nginx's words. A variable that nginx does not have is a single word here.
 
+use std::sync::LazyLock;
+
+use regex::bytes::Regex;
+
 const COMMON: &str =
     r#"$remote_addr $remote_logname $remote_user [$time_local] "$request" $status $body_bytes_sent"#;
 const COMBINED_END: &str = r#" "$http_referer" "$http_user_agent""#;
@@ -40,4 +44,24 @@ pub(super) fn format(name: &str) -> Option<String> {
         "cloudfront" => CLOUDFRONT.into(),
         _ => return None,
     })
+}
+
+/// Whether a line is one of the messages that these servers write beside their requests: HAProxy in the same log, and
+/// the others to a container's. Any other line that is no request is rejected, since the format may have changed.
+pub(super) fn is_message(line: &[u8]) -> bool {
+    static MESSAGE: LazyLock<Regex> = LazyLock::new(|| {
+        let messages = [
+            // HAProxy, of a connection that ended before its first request, as in a failed handshake.
+            r"\S+:\d+ \[[^\]]+\] [^ /]+/\S+: ",
+            // HAProxy, of its servers and itself.
+            r"(Server|Backup Server|Proxy|Stopping|Pausing|Health check|Agent check|backend|proxy|listener) \S+ ",
+            r"\[(NOTICE|WARNING|ALERT)\] ",
+            // The error logs of nginx, Apache and Envoy.
+            r"\d{4}/\d\d/\d\d \d\d:\d\d:\d\d \[[a-z]+\] ",
+            r"\[\w{3} \w{3} \d\d [\d:.]+ \d{4}\] \[\w*:\w+\] ",
+            r"\[[\d-]+ [\d:.]+\]\[\d+\]\[[a-z]+\]",
+        ];
+        Regex::new(&format!("(?-u)^({})", messages.join("|"))).expect("it is valid")
+    });
+    MESSAGE.is_match(line)
 }

@@ -104,8 +104,7 @@ impl Reader {
                     latest_ends(&template.variables[index..], line).last().filter(|&latest| latest == end)?
                 }
             };
-            (variable.ends_at(line, end) && variable.kind.fits(&line[start..end], end - start))
-                .then_some(())?;
+            (variable.ends_at(line, end) && variable.fits(&line[start..end], end - start)).then_some(())?;
             self.values.push(start..end);
             start = end + variable.end.len();
         }
@@ -192,7 +191,7 @@ impl Reader {
             self.look_at(length + self.steps.len() - first, index)?;
             let (value, after) = text.split_at(length);
             if next.is_none() && !can_end_format(variable, value, &after[end.len()..])
-                || !kind.fits(value, reach)
+                || !variable.fits(value, reach)
                 || is_whole_list && upstreams::is_cut(value, after, end)
             {
                 continue;

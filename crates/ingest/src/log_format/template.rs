@@ -6,6 +6,9 @@ use crate::{escapes, upstreams};
 
 /// The variables that hold a request's time, the most precise first.
 const TIMES: [&str; 3] = ["msec", "time_iso8601", "time_local"];
+/// Those that every request has a value for.
+const ALWAYS_THERE: [&str; 7] =
+    ["msec", "request_time", "remote_addr", "status", "bytes_sent", "body_bytes_sent", "request_length"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Template {
@@ -24,6 +27,8 @@ pub(super) struct Template {
     pub protocol: Option<usize>,
     /// Whether the server cuts a long line short in or just before that, which is its last variable and holds no quote.
     pub cuts_requests: bool,
+    /// Whether it is a server's default, whose other messages are known.
+    pub is_named: bool,
     /// The variable of [`Kind::User`].
     pub user: Option<usize>,
 }
@@ -46,6 +51,8 @@ pub(super) struct Variable {
     pub end: Vec<u8>,
     /// Where `end` has its first quote or tab, if no value can hold one.
     pub fence: Option<usize>,
+    /// Whether a space in its place is padding, and does not show that it is empty.
+    is_never_empty: bool,
 }
 
 impl Template {
@@ -81,7 +88,8 @@ impl Template {
             };
             let fence = Some(escapes::value_length(end.as_bytes()))
                 .filter(|&at| escape == Escape::Backslash && at < end.len());
-            variables.push(Variable { name, spelling, kind, end: end.into(), fence });
+            let is_never_empty = end.starts_with(' ') && ALWAYS_THERE.contains(&&*name);
+            variables.push(Variable { name, spelling, kind, end: end.into(), fence, is_never_empty });
         }
         if variables.is_empty() {
             return Err(LogFormatError::NoVariables);
@@ -97,6 +105,7 @@ impl Template {
             protocol: find("server_protocol"),
             duration: None,
             cuts_requests: false,
+            is_named: false,
             user: variables.iter().position(|variable| variable.kind == Kind::User),
             prefix,
             variables,
@@ -130,6 +139,12 @@ impl Variable {
     pub fn ends_at(&self, line: &[u8], at: usize) -> bool {
         // For so few bytes, this is faster than `starts_with`.
         line.len() >= at + self.end.len() && self.end.iter().zip(&line[at..]).all(|(one, other)| one == other)
+    }
+
+    /// See [`Kind::fits`].
+    #[inline(always)]
+    pub fn fits(&self, value: &[u8], reach: usize) -> bool {
+        !(self.is_never_empty && value.is_empty()) && self.kind.fits(value, reach)
     }
 
     /// Apache writes `""` for the empty name, which any client can give.

@@ -238,7 +238,7 @@ fn a_line_with_two_readings_is_rejected_and_names_the_variable_to_quote() {
 #[test]
 fn a_value_that_is_not_of_its_variables_type_rejects_its_line() {
     for (name, value) in
-        [("status", "none"), ("status", "2000"), ("request_time", " 0.120"), ("time_local", "noon")]
+        [("status", "none"), ("status", "2000"), ("request_time", "x 0.120"), ("time_local", "noon")]
     {
         assert_eq!(
             read(&format!("$pid ${name}"), &format!("7 {value}")),
@@ -249,12 +249,9 @@ fn a_value_that_is_not_of_its_variables_type_rejects_its_line() {
 
 #[test]
 fn a_line_with_more_before_its_address_does_not_pass_for_the_combined_format() {
-    for start in [
-        "shop.example:443 ::1",
-        "shop.example 192.0.2.1",
-        "192.0.2.1, 192.0.2.2",
-        "Jan 14 18:50:08 web nginx: ::1",
-    ] {
+    for start in
+        ["shop.example:443 ::1", "shop.example 192.0.2.1", "192.0.2.1, 192.0.2.2", "Jan 14 18:50:08 web ::1"]
+    {
         assert!(read("combined", &format!("{start} {AFTER_ADDRESS}")).is_err(), "{start}");
     }
     let record = read("vhost_combined", &format!("shop.example:443 ::1 {AFTER_ADDRESS}")).unwrap();
@@ -391,7 +388,7 @@ fn a_last_variable_is_not_cut_at_a_separator_of_its_own() {
 fn a_line_of_json_is_left_alone_and_one_that_does_not_fit_is_reported() {
     assert_eq!(read("combined", r#"{"x": 1}"#), Ok(json!({"x": "1"})));
     assert_eq!(
-        read("combined", "2027/01/04 18:50:08 [error] 7#7: no live upstreams"),
+        read("combined", "2027/01/04 18:50:08 [no live upstreams"),
         Err(Misfit::NoReading("remote_user".into()))
     );
 }
@@ -420,9 +417,82 @@ proptest! {
     }
 }
 
+/// The bias: nginx writes the same line for the header `MISS` and a further field.
 #[test]
-#[should_panic(expected = "MISS oslo")]
-fn a_further_word_does_not_join_an_unquoted_last_header() {
-    let read = read("$status $http_x_cache", "200 MISS oslo");
-    assert!(read.as_ref().map_or(true, |fields| fields["http_x_cache"] == "MISS"), "{read:?}");
+fn a_further_word_is_part_of_an_unquoted_last_header_and_not_of_a_quoted_one() {
+    assert_eq!(read("$status $http_x_cache", "200 MISS oslo").unwrap()["http_x_cache"], "MISS oslo");
+    assert_eq!(read(r#"$status "$http_x_cache""#, r#"200 "MISS" oslo"#).unwrap()["http_x_cache"], "MISS");
+}
+
+#[test]
+fn columns_may_be_padded_to_any_width() {
+    for [took, client] in [["request_time", "remote_addr"], ["took", "remote_addr"], ["took", "client"]] {
+        let format = format!(r#"$msec ${took} ${client} $result/$status $request_method "$http_x""#);
+        for (ms, width) in ["7", "42", "60001", "120000"].into_iter().flat_map(|ms| [(ms, 0), (ms, 15)]) {
+            let line = format!(r#"1.000 {ms:>6} {:<width$} TCP_MISS/504 GET "a  b""#, "192.0.2.7");
+            let record = read(&format, &line).expect(&line);
+            let values = [took, client, "result", "status", "http_x"].map(|name| &record[name]);
+            assert_eq!(values, [ms, "192.0.2.7", "TCP_MISS", "504", "a  b"], "{format}: {line}");
+        }
+    }
+    let record = read("$status $https $uri", "200  /a  b").unwrap();
+    assert_eq!([&record["https"], &record["uri"]], ["", "/a  b"], "a line that can be read as it stands is");
+}
+
+#[test]
+fn json_and_text_are_read_behind_each_of_syslogs_headers() {
+    for header in [
+        "Jan  4 18:50:08 web1 nginx: ",
+        "<190>Jan 14 18:50:08 web1 nginx[71]: ",
+        "2027-01-04T18:50:08.000000+00:00 web1 nginx: ",
+        "2027-01-04T18:50:08Z web1 nginx:  ",
+        "<190>1 2027-01-04T18:50:08Z web1 nginx 71 - - ",
+    ] {
+        for format in ["combined", r#"{"code":"$status"}"#] {
+            assert_eq!(
+                read(format, &format!(r#"{header}{{"code":503}}"#)).unwrap()["code"],
+                "503",
+                "{header}"
+            );
+        }
+        for user in ["- -", "- bob"] {
+            let record =
+                read("combined", &format!("{header}::1 {}", AFTER_ADDRESS.replace("- -", user))).unwrap();
+            assert_eq!([&record["remote_addr"], &record["status"]], ["::1", "503"], "{header}");
+        }
+    }
+}
+
+#[test]
+fn a_named_format_steps_over_its_servers_messages_and_over_nothing_else() {
+    for (format, message) in [
+        ("haproxy_raw", "192.0.2.7:40112 [04/Jan/2027:18:50:08.000] web/1: SSL handshake failure"),
+        (
+            "haproxy",
+            "Jan  4 18:50:08 lb1 haproxy[71]: ::1:40112 [04/Jan/2027:18:50:08.000] web/1: Timeout during SSL handshake",
+        ),
+        (
+            "haproxy",
+            "Jan  4 18:50:08 lb1 haproxy[71]: Server app/a is DOWN, reason: Layer4 timeout. 0 active and 0 backup servers left.",
+        ),
+        ("haproxy", "Jan  4 18:50:08 lb1 haproxy[71]: backend app has no server available!"),
+        ("haproxy_raw", "[NOTICE]   (1) : Loading success."),
+        ("combined", "2027-01-04T18:50:09Z stderr F 2027/01/04 18:50:08 [error] 7#7: no live upstreams"),
+        (
+            "combined",
+            "[Mon Jan 04 18:50:08.000001 2027] [core:notice] [pid 1] AH00094: Command line: 'httpd'",
+        ),
+        ("envoy", "[2027-01-04 18:50:08.123][1][info][main] starting main dispatch loop"),
+    ] {
+        assert_eq!(read_all(format, &format!("{message}\n")), (vec![], None), "{message}");
+        assert!(read("$status $request_time", message).is_err(), "{message}");
+    }
+    for changed in
+        ["192.0.2.7:40112 [04/Jan/2027:18:50:08.000] web app/a 503", "Connect from 192.0.2.7:40112 to ::1:80"]
+    {
+        assert!(
+            read("haproxy", &format!("Jan  4 18:50:08 lb1 haproxy[71]: {changed}")).is_err(),
+            "{changed}"
+        );
+    }
 }

@@ -139,9 +139,9 @@ fn a_protocol_that_ends_in_spaces_is_read() {
     assert_eq!(read("GET /a HTTP/1.1", "status"), (vec![], 1));
 }
 
+/// The bias: a log that has gained a field before its user has the same line.
 #[test]
-#[should_panic(expected = "the line is rejected")]
-fn a_user_whose_last_word_is_a_dash_is_read() {
-    let (_, rejected) = column("common", &common_line("192.0.2.1 - Acme -", "GET /a HTTP/1.1"), "status");
-    assert_eq!(rejected, 0, "the line is rejected");
+fn a_user_whose_last_word_is_a_dash_is_rejected_and_counted() {
+    let line = common_line("192.0.2.1 - Acme -", "GET /a HTTP/1.1");
+    assert_eq!(column("common", &line, "status"), (vec![], 1));
 }
