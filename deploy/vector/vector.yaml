@@ -13,6 +13,8 @@ sources:
     include: [/var/log/nginx/safezone.log]
     # Old lines would only be answered as late.
     read_from: end
+    # By default, a line of over 100 KiB is dropped.
+    max_line_bytes: 1048576
 
 transforms:
   records:

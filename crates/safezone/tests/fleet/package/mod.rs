@@ -78,6 +78,11 @@ async fn the_package_installs_fires_its_own_rule_from_an_access_log_and_can_be_r
         assert!(unit.contains(&format!("EnvironmentFile=/etc/safezone/{role}.env")), "{unit}");
         assert!(root.join(format!("etc/safezone/{role}.env")).exists());
     }
+    for role in ["tail", "scrape"] {
+        let unit = fs::read_to_string(root.join(format!("lib/systemd/system/safezone-{role}@.service")))?;
+        assert!(unit.contains(&format!("ExecStart=/usr/bin/safezone {role} --state ")), "{unit}");
+        assert!(unit.contains(&format!("EnvironmentFile=/etc/safezone/{role}-%i.env")), "{unit}");
+    }
 
     let (binary, rules) = (root.join("usr/bin/safezone"), root.join("etc/safezone/safezone.toml"));
     let cluster = Cluster::start(Spec::new(&binary, fs::read_to_string(&rules)?, 1)).await?;
