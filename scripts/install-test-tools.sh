@@ -14,6 +14,7 @@ tools=(
     promtool:prometheus
     prometheus-alertmanager:prometheus-alertmanager
     nginx:nginx
+    /usr/sbin/logrotate:logrotate
     syslog-ng:syslog-ng-core
     chromium:chromium
     chromedriver:chromium-driver

@@ -1,7 +1,10 @@
 //! `tail` and `scrape`, which send an access log or an exporter's counters to a site.
 //!
-//! They know a site only by its HTTP API, as any other shipper does.
+//! They know a site only by its HTTP API, as any other shipper does. Each request says which interval it covers, so
+//! whatever they cannot count is a hole at the site.
 
-mod api;
+mod clock;
+mod deliver;
 pub mod scrape;
+mod shipper;
 pub mod tail;

@@ -6,11 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use safezone_backtest::cases::Cases;
-use safezone_connectors::scrape::{Metrics, read};
+use safezone_connectors::scrape::{Counters, read};
 use safezone_rules::RuleSet;
 use serde_json::{Value, json};
 
@@ -253,8 +252,8 @@ fn draw_samples(random: &mut StdRng, expr: &str) -> Samples {
 
 /// The records that `scrape` sends, as the inputs of a case.
 fn scraped(samples: &Samples, rules: &RuleSet) -> Vec<Value> {
-    let (mut metrics, mut input, start) = (Metrics::default(), Vec::new(), Instant::now());
-    metrics.naming_interval = Some(Duration::ZERO);
+    let (mut counters, mut input) = (Counters::default(), Vec::new());
+    counters.naming_interval_ms = Some(0);
     let wanted = ["r", "e", "e_seconds", "h", "g"].map(String::from);
     for (reading, seconds) in (0..READINGS).zip((0..).step_by(10)) {
         let lines =
@@ -263,8 +262,11 @@ fn scraped(samples: &Samples, rules: &RuleSet) -> Vec<Value> {
         let page =
             read(&(types.to_owned() + "# TYPE e_seconds counter\n" + &String::from_iter(lines)), &wanted)
                 .unwrap();
-        metrics.update(start + Duration::from_secs(seconds), page, |_, record| {
-            let mut record = json!(record);
+        let lines =
+            Vec::from_iter(counters.update(1000 * seconds, page).batches().flat_map(|(_, lines)| lines));
+        for mut record in
+            serde_json::Deserializer::from_slice(&lines).into_iter::<Value>().map(Result::unwrap)
+        {
             let labels = BTreeMap::from_iter(
                 ["a", "c"].map(|it| (it.to_owned(), record[it].as_str().unwrap_or("").to_owned())),
             );
@@ -272,7 +274,7 @@ fn scraped(samples: &Samples, rules: &RuleSet) -> Vec<Value> {
                 record[&field.name] = json!(field.value(&labels));
             }
             input.push(json!({ "at": format!("{seconds}s"), "record": record }));
-        });
+        }
     }
     input
 }

@@ -20,4 +20,5 @@ pub use process::{
     parse_label, share_fleet_time, shutdown_signal,
 };
 pub use security::{NodeClient, Permit, Scope, Security, SecurityArgs, Token, trusting, trusting_also};
+pub use socket::raise_descriptor_limit;
 pub use steady::{Slew, processor_time};

@@ -1,18 +1,15 @@
-//! The counters of the wanted metrics, from a page in Prometheus's text format.
+//! The counters of the wanted metrics, from an exporter's page.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use anyhow::{Context, bail, ensure};
-use prometheus_parse::{Scrape, Value};
+use anyhow::ensure;
+use promql_parser::parser::{Expr, VectorSelector};
+use serde::{Deserialize, Serialize};
 
-/// A series' labels, with its metric's name as `__name__`.
-pub type Labels = BTreeMap<String, String>;
-
-/// The label that holds a metric's name, as in Prometheus.
-pub const NAME: &str = "__name__";
+use super::sample::{self, Labels, NAME, with_underscores};
 
 /// One counter, or all the series of one histogram or summary.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
     /// NaN if the page gives it, or one of its buckets, a value that no counter can have.
     pub count: f64,
@@ -22,129 +19,148 @@ pub struct Reading {
     pub buckets: Vec<(f64, f64)>,
 }
 
-/// The series of one metric.
-pub type Readings = HashMap<Labels, Reading>;
-
 /// What matters of one page.
 #[derive(Debug)]
 pub struct Page {
-    /// The wanted metrics that it declares or has a series of, each under the name that its series have in common.
-    pub(super) metrics: BTreeMap<String, Readings>,
-    /// How many of its series say that the exporter cannot reach what it exports, as `nginx_up 0` does.
-    pub(super) failures: usize,
-    /// Whether one of those is of the whole exporter, and not of one of its collectors.
-    pub(super) is_down: bool,
+    /// The series of each wanted metric, under the name that they have in common.
+    pub(super) metrics: BTreeMap<String, HashMap<Labels, Reading>>,
+    /// What it lacks, or has and cannot be used.
+    pub(super) flaw: Option<String>,
 }
-
-const PARTS: [&str; 3] = ["_bucket", "_count", "_sum"];
-const OF_A_COLLECTOR: &str = "_collector_success";
 
 /// The name that a histogram's series have in common.
-fn family(name: &str) -> &str {
-    PARTS.iter().find_map(|part| name.strip_suffix(part)).unwrap_or(name)
+pub fn family(name: &str) -> &str {
+    ["_bucket", "_count", "_sum"].iter().find_map(|part| name.strip_suffix(part)).unwrap_or(name)
 }
 
-/// The wanted metric that a series belongs to. Any of a histogram's names stands for the whole of it, and OpenMetrics
-/// names a counter without its `_total`. That applies to the `unmatched` metrics, which have no series of their own.
-fn metric_of<'a>(name: &str, metrics: &'a [String], unmatched: &[&'a str]) -> Option<&'a str> {
-    let own = metrics.iter().map(|metric| family(metric)).find(|it| *it == family(name));
-    own.or_else(|| unmatched.iter().copied().find(|it| name.strip_suffix("_total") == Some(it)))
-}
-
-fn series_name(line: &str) -> &str {
-    line.trim_start().split(['{', ' ', '\t']).next().unwrap_or_default()
-}
-
-/// By convention that is `NAME_up` with no labels, or a series for each of the exporter's collectors.
-fn tells_of_failure(line: &str) -> bool {
-    let name = series_name(line);
-    let rest = match name.rsplit('_').next() {
-        Some("up") => &line[name.len()..],
-        _ if name.ends_with(OF_A_COLLECTOR) => line.rsplit('}').next().unwrap_or_default(),
-        _ => return false,
-    };
-    rest.split_whitespace().next().and_then(|value| value.parse().ok()) == Some(0.0)
-}
-
-/// The wanted metrics that a page has nothing of.
-pub fn lacking<'a>(page: &Page, metrics: &'a [String]) -> Vec<&'a str> {
-    metrics.iter().map(String::as_str).filter(|metric| !page.metrics.contains_key(family(metric))).collect()
-}
-
-/// The first of a page's series that cannot be read.
-pub fn unreadable(page: &Page) -> Option<&Labels> {
-    page.metrics.values().flatten().filter(|(_, it)| it.count.is_nan()).map(|(labels, _)| labels).min()
-}
-
-/// Reads a page. Of a series that it repeats the first line counts, as in Prometheus.
-pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
-    let mut page = BTreeMap::<&str, HashMap<Labels, Parts>>::new();
-    let families = metrics.iter().map(|metric| family(metric));
-    let unmatched =
-        Vec::from_iter(families.filter(|it| text.lines().all(|line| family(series_name(line)) != *it)));
-    let (mut kinds, mut failures, mut is_down) = (HashMap::new(), 0, false);
-    for (number, line) in (1..).zip(text.lines()) {
-        let line = line.trim();
-        if let Some(comment) = line.strip_prefix('#') {
-            if let ["TYPE", name, kind] = *Vec::from_iter(comment.split_whitespace()) {
-                let is_named = metrics.iter().any(|metric| metric == name);
-                ensure!(!is_named || kind != "gauge", "{name} is a gauge, and only counters have increases");
-                kinds.insert(name, kind);
-                let metric = metric_of(name, metrics, &unmatched)
-                    .or_else(|| metric_of(&format!("{name}_total"), metrics, &[]));
-                if let Some(metric) = metric.filter(|_| kind != "gauge") {
-                    page.entry(metric).or_default();
-                }
-            }
-            continue;
+/// Each line's metric, and the page from that line on. A comment has the name `#`.
+fn lines(text: &str) -> impl Iterator<Item = (String, &str)> {
+    let text = text.trim_start_matches('\u{feff}');
+    let starts = std::iter::once(0).chain(memchr::memchr_iter(b'\n', text.as_bytes()).map(|end| end + 1));
+    starts.map(|start| text[start..].trim_start_matches([' ', '\t'])).filter_map(|line| {
+        match line.as_bytes().first()? {
+            b'#' => Some(("#".into(), &line[1..])),
+            b'{' => Some((sample::parse(line)?.0.remove(NAME)?, line)),
+            _ => Some((sample::word(line)?.0, line)),
         }
-        let name = series_name(line);
-        if tells_of_failure(line) {
-            failures += 1;
-            is_down |= !name.ends_with(OF_A_COLLECTOR);
-        }
-        let Some(metric) = metric_of(name, metrics, &unmatched) else { continue };
-        let kind = kinds.get(name).copied();
-        // The series that have a summary's own name are its quantiles.
-        if matches!(kind, Some("gauge" | "summary")) {
-            continue;
-        }
-        // The parser passes over a line that it cannot read, so it gets one at a time.
-        let sample = Scrape::parse([Ok(line.to_owned())].into_iter())?.samples.pop();
-        let sample = sample.with_context(|| format!("line {number} is not in Prometheus's text format"))?;
-        let Value::Untyped(value) = sample.value else { continue };
-        let labels = sample.labels.iter().filter(|(_, value)| !value.is_empty());
-        let mut labels = Labels::from_iter(labels.map(|(name, value)| (name.clone(), value.clone())));
-        let (name, part) = sample.metric.split_at(family(&sample.metric).len());
-        if part.is_empty()
-            && labels.contains_key("quantile")
-            && kind != Some("counter")
-            && !name.ends_with("_total")
-        {
-            continue;
-        }
-        let value = if part == "_sum" || (0.0..f64::INFINITY).contains(&value) { value } else { f64::NAN };
-        let bound = (part == "_bucket").then(|| labels.remove("le")).flatten();
-        labels.insert(NAME.into(), name.into());
-        let parts = page.entry(metric).or_default().entry(labels).or_default();
-        let place = match (part, bound) {
-            (_, Some(bound)) => {
-                let bound = bound.parse().ok().filter(|bound: &f64| !bound.is_nan());
-                parts.buckets.push((bound.with_context(|| format!("line {number} has a bad `le`"))?, value));
-                continue;
-            }
-            ("_bucket", None) => bail!("line {number} has a bucket with no `le`"),
-            ("_count", _) => &mut parts.count,
-            ("_sum", _) => &mut parts.sum,
-            _ => &mut parts.plain,
-        };
-        place.get_or_insert(value);
+    })
+}
+
+/// The metric and the type in a comment that declares them.
+fn declaration(comment: &str) -> Option<(String, String)> {
+    let (name, rest) = sample::word(comment.trim_start_matches([' ', '\t']).strip_prefix("TYPE")?)?;
+    Some((name, sample::word(rest)?.0))
+}
+
+/// Reads `--up`.
+pub fn selector(text: &str) -> Result<VectorSelector, String> {
+    match promql_parser::parser::parse(text)? {
+        Expr::VectorSelector(selector) if selector.matchers.or_matchers.is_empty() => Ok(selector),
+        _ => Err(
+            "write it as a selector, such as nginx_up or 'node_scrape_collector_success{collector=\"nfs\"}'"
+                .into(),
+        ),
     }
+}
+
+/// Whether a page has some series that `up` selects, and each is above 0.
+pub fn is_up(text: &str, up: &VectorSelector) -> bool {
+    let is_selected = |labels: &Labels| {
+        up.matchers.matchers.iter().all(|it| it.is_match(labels.get(&it.name).map_or("", String::as_str)))
+    };
+    let named = lines(text).filter(|(name, _)| up.name.as_ref().map_or(name != "#", |it| it == name));
+    let selected =
+        named.filter_map(|(_, line)| sample::parse(line)).filter(|(labels, _)| is_selected(labels));
+    selected.map(|(_, value)| value > 0.0).reduce(|one, other| one && other) == Some(true)
+}
+
+/// Reads a page, which must have or declare one of the metrics. Of a series that it repeats the first line counts, as in
+/// Prometheus. A line that cannot be read costs its own series alone.
+pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
+    let names = HashSet::<String>::from_iter(lines(text).map(|(name, _)| name));
+    // Any of a histogram's names stands for the whole of it, and OpenMetrics names a counter without its `_total`.
+    let metric_of = |name: &str| {
+        let mut families = metrics.iter().map(|metric| family(metric));
+        let has_no_series = |metric: &&str| names.iter().all(|name| family(name) != *metric);
+        let own = families.clone().find(|it| *it == family(name));
+        own.or_else(|| families.find(|it| name.strip_suffix("_total") == Some(it)).filter(has_no_series))
+    };
+    let find = |name: &str| {
+        let escaped = || metric_of(&with_underscores(name)).map(|metric| (metric, true));
+        metric_of(name).map(|metric| (metric, false)).or_else(escaped)
+    };
+    let wanted = HashMap::<&str, _>::from_iter(names.iter().filter_map(|name| Some((&**name, find(name)?))));
+    let (mut page, mut kinds, mut flaw) =
+        (BTreeMap::<&str, HashMap<Labels, Parts>>::new(), HashMap::new(), None);
+    for (name, line) in lines(text) {
+        if let Some((name, kind)) = (name == "#").then(|| declaration(line)).flatten() {
+            let is_gauge = kind.starts_with("gauge");
+            ensure!(
+                !is_gauge || !metrics.contains(&name),
+                "{name} is a gauge, and only counters have increases"
+            );
+            if let Some((metric, _)) =
+                find(&name).or_else(|| find(&format!("{name}_total"))).filter(|_| !is_gauge)
+            {
+                page.entry(metric).or_default();
+            }
+            kinds.insert(name, kind);
+            continue;
+        }
+        let kind = kinds.get(&name).map(String::as_str);
+        // The series that have a summary's own name are its quantiles.
+        let Some(&(metric, is_escaped)) =
+            wanted.get(&*name).filter(|_| !matches!(kind, Some("gauge" | "summary")))
+        else {
+            continue;
+        };
+        let Some((mut labels, value)) = sample::parse(line) else {
+            flaw.get_or_insert_with(|| format!("a line of {name} is not in Prometheus's text format"));
+            continue;
+        };
+        let (stem, part) = name.split_at(family(&name).len());
+        let bound = labels
+            .get("le")
+            .and_then(|it| it.parse().ok())
+            .filter(|it: &f64| part == "_bucket" && !it.is_nan());
+        let is_quantile =
+            labels.contains_key("quantile") && kind != Some("counter") && !name.ends_with("_total");
+        // Buckets with no `le` are counters, unless their `_count` stands for them.
+        let is_counted = part == "_bucket" && bound.is_none() && names.contains(&format!("{stem}_count"));
+        if is_counted || part.is_empty() && is_quantile {
+            continue;
+        }
+        let is_plain = part.is_empty() || part == "_bucket" && bound.is_none();
+        labels.retain(|label, _| bound.is_none() || label != "le");
+        labels.insert(NAME.into(), if is_plain { &name } else { stem }.into());
+        if is_escaped {
+            labels = labels.into_iter().map(|(label, value)| (with_underscores(&label), value)).collect();
+            labels.entry(NAME.into()).and_modify(|name| *name = with_underscores(name));
+        }
+        let parts = page.entry(metric).or_default().entry(labels).or_default();
+        match (bound, part) {
+            (Some(bound), _) => parts.buckets.push((bound, usable(value))),
+            (_, "_count") => _ = parts.count.get_or_insert(usable(value)),
+            (_, "_sum") => _ = parts.sum.get_or_insert(value),
+            _ => _ = parts.plain.get_or_insert(usable(value)),
+        }
+    }
+    let lacking =
+        Vec::from_iter(metrics.iter().map(String::as_str).filter(|it| !page.contains_key(family(it))));
+    let flaw = flaw.or((!lacking.is_empty()).then(|| format!("the page has no {}", lacking.join(" or "))));
+    ensure!(!page.is_empty(), flaw.unwrap_or_default());
+    metrics.iter().for_each(|metric| _ = page.entry(family(metric)).or_default());
     let readings = |parts: HashMap<Labels, Parts>| {
         parts.into_iter().flat_map(|(labels, parts)| parts.readings(labels)).collect()
     };
-    let metrics = page.into_iter().map(|(metric, parts)| (metric.into(), readings(parts))).collect();
-    Ok(Page { metrics, failures, is_down })
+    Ok(Page {
+        metrics: page.into_iter().map(|(metric, parts)| (metric.into(), readings(parts))).collect(),
+        flaw,
+    })
+}
+
+fn usable(count: f64) -> f64 {
+    if (0.0..f64::INFINITY).contains(&count) { count } else { f64::NAN }
 }
 
 /// The series that differ only in the end of their name, and in `le`.
@@ -171,7 +187,7 @@ impl Parts {
                 Some(("_bucket", Reading { count, sum, buckets }))
             }
             (None, Some(count), _) => Some(("_count", Reading { count, sum, buckets })),
-            (None, None, sum) => sum.filter(|sum| sum.is_finite()).map(|sum| ("_sum", counter(sum))),
+            (None, None, sum) => sum.map(|sum| ("_sum", counter(usable(sum)))),
         };
         plain.map(|count| ("", counter(count))).into_iter().chain(observed).map(move |(part, reading)| {
             let mut labels = labels.clone();

@@ -1,147 +1,162 @@
-//! From one metric's readings, one scrape after another, to records.
+//! From an exporter's pages, one after another, to what each series has gained.
 
-use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, HashMap};
 
 use safezone_rules::Decimal;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use super::exposition::{Labels, NAME, Reading, Readings};
+use super::backlog::{Backlog, Increase};
+use super::exposition::{Page, Reading};
+use super::sample::{Labels, NAME};
 
 /// A series that has gone is remembered for this long. If it came back as new, all of its past would count again.
-const MEMORY: Duration = Duration::from_secs(6 * 3600);
+const MEMORY_MS: u64 = 6 * 3_600_000;
 /// A bucket's observations go in turn to its eight slices, in an order that spreads any few of them.
 const SLICES: [u8; 8] = [3, 7, 1, 5, 0, 4, 2, 6];
-const MAX_PIECES: u64 = 1 << 12;
 /// Imported rules read a mean with so many decimals, and the rest of it apart.
 const MEAN_DECIMALS: u8 = 6;
 
-/// One increase. With the weight 0, it says that its series is there, and may give a fraction.
-#[derive(Debug, PartialEq, Serialize)]
-pub struct Record<'a> {
-    /// Those of its series.
+/// The fields of a record, but for its weight and its fraction. docs/guides/prometheus.md says what they hold.
+#[derive(Clone, Default, Serialize)]
+struct Fields<'a> {
     #[serde(flatten)]
-    pub labels: &'a Labels,
-    /// How many records it counts as.
-    #[serde(rename = "__weight__")]
-    pub weight: u64,
-    /// What a counter has gained beyond that weight. It is negative if the weight includes what it had gained before.
-    #[serde(rename = "__fraction__", skip_serializing_if = "Option::is_none")]
-    pub fraction: Option<f64>,
-    /// The upper bound of its bucket. For the last bucket it is a number beyond all the others.
+    labels: Option<&'a Labels>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub le: Option<f64>,
-    /// A value in its bucket. They are spread evenly, as `histogram_quantile` assumes.
+    le: Option<f64>,
     #[serde(rename = "__observed__", skip_serializing_if = "Option::is_none")]
-    pub observed: Option<f64>,
-    /// In the last bucket: the highest finite bound.
+    observed: Option<f64>,
     #[serde(rename = "__highest__", skip_serializing_if = "Option::is_none")]
-    pub highest: Option<f64>,
-    /// The mean of what its series has observed since the last scrape. It is 1 for a counter whose name ends in `_sum`.
+    highest: Option<f64>,
     #[serde(rename = "__mean__", skip_serializing_if = "Option::is_none")]
-    pub mean: Option<f64>,
-    /// What rounding to six decimals takes off that mean, if anything.
+    mean: Option<f64>,
     #[serde(rename = "__mean_rest__", skip_serializing_if = "Option::is_none")]
-    pub mean_rest: Option<f64>,
-    /// The bounds of its series' buckets, with spaces between them.
+    mean_rest: Option<f64>,
     #[serde(rename = "__bounds__", skip_serializing_if = "str::is_empty")]
-    pub bounds: &'a str,
-    /// Whether series that stand still give records too, so that a series with none is absent.
+    bounds: &'a str,
     #[serde(rename = "__names_all__", skip_serializing_if = "std::ops::Not::not")]
-    pub names_all: bool,
+    names_all: bool,
+    #[serde(rename = "__nan__", skip_serializing_if = "Option::is_none")]
+    nan: Option<u8>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Series {
-    count: f64,
+    /// The last one that was a number, if any was.
+    reading: Reading,
+    read_ms: u64,
     /// Each bucket's bound, with how many have been sent up to it. A counter has one bucket, with no bound.
     sent: Vec<(f64, u64)>,
     /// The sum as of the last record.
     sum: f64,
-    seen: Instant,
-    buckets: Vec<(f64, f64)>,
 }
 
-/// What each series of one metric has counted so far.
-#[derive(Debug, Default)]
-pub struct Counters(HashMap<Labels, Series>);
+/// What each series has counted so far.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// The metrics that were wanted of the last page, whether or not it had them.
+    metrics: BTreeMap<String, HashMap<Labels, Series>>,
+    read_ms: Option<u64>,
+    /// After how long a series that stands still is named again, if it is to be named at all.
+    pub naming_interval_ms: Option<u64>,
+    named_ms: Option<u64>,
+}
 
 impl Counters {
-    /// When a series last had a value.
-    pub fn last_seen(&self, labels: &Labels) -> Option<Instant> {
-        self.0.get(labels).map(|series| series.seen)
-    }
-
-    /// Whether any series has started again.
-    pub fn has_reset(&self, readings: &Readings) -> bool {
-        readings.iter().any(|(labels, reading)| self.0.get(labels).is_some_and(|it| !reading.follows(it)))
-    }
-
-    /// Gives `send` what has been counted since the last readings. A series that has appeared or was reset counts from 0.
-    /// Nothing counts of readings that are `of_unknown_past`. With `names_all`, each series gives a record of its lowest
-    /// bucket, which passes a test of any of its bounds, even if that has not risen.
-    pub fn update(
-        &mut self,
-        now: Instant,
-        readings: Readings,
-        of_unknown_past: bool,
-        names_all: bool,
-        mut send: impl FnMut(Record),
-    ) {
-        for (labels, reading) in readings {
-            let earlier = self.0.remove(&labels).filter(|series| reading.follows(series));
-            let fraction = reading.count.fract() - earlier.as_ref().map_or(0.0, |it| it.count.fract());
-            let is_counter = reading.buckets.is_empty() && reading.sum.is_none();
-            let mut fraction = Some(fraction).filter(|it| is_counter && it.is_normal() && !of_unknown_past);
-            let (sent, mut sum) = earlier.map(|it| (it.sent, it.sum)).unwrap_or_default();
-            let totals = reading.totals();
-            let sent = if of_unknown_past { totals.clone() } else { reading.share_out(&sent) };
-            // None falls when an exporter reads its buckets one by one.
-            let totals = Vec::from_iter(totals.iter().zip(&sent).map(|(total, sent)| *total.max(sent)));
-            let count: f64 = totals.iter().zip(&sent).map(|(total, sent)| (total - sent) as f64).sum();
-            let mean = match reading.sum {
-                Some(total) => Some((total - sum) / count.max(1.0)).filter(|mean| mean.is_finite()),
-                None => labels[NAME].ends_with("_sum").then_some(1.0),
-            };
-            if count > 0.0 || of_unknown_past {
-                sum = reading.sum.unwrap_or(0.0);
-            }
-            let mean_rest = mean.and_then(rest_of);
-            let bounds = if count > 0.0 || names_all { reading.listed_bounds() } else { String::new() };
-            for (bucket, (&from, &to)) in sent.iter().zip(&totals).enumerate() {
-                let highest = reading.highest_under(bucket);
-                let mut increases = reading.increases(bucket, from, to);
-                if (names_all || fraction.is_some()) && bucket == 0 && from == to {
-                    increases.truncate(1);
+    /// What has been counted since the last page. A metric's first page counts nothing. After that, a series that has
+    /// appeared or was reset counts from 0.
+    pub fn update(&mut self, now_ms: u64, page: Page) -> Backlog {
+        let mut backlog = Backlog::new(self.read_ms.replace(now_ms).unwrap_or(now_ms), now_ms);
+        let is_due = |interval_ms| self.named_ms.is_none_or(|named_ms| now_ms >= named_ms + interval_ms);
+        let names_now = self.naming_interval_ms.is_some_and(is_due);
+        self.named_ms = if names_now { Some(now_ms) } else { self.named_ms };
+        let mut earlier = std::mem::take(&mut self.metrics);
+        for (metric, readings) in page.metrics {
+            let is_first = !earlier.contains_key(&metric);
+            let mut known = earlier.remove(&metric).unwrap_or_default();
+            for (labels, reading) in readings {
+                let fields = Fields {
+                    labels: Some(&labels),
+                    names_all: self.naming_interval_ms.is_some(),
+                    ..Fields::default()
+                };
+                let count = if is_first || reading.count.is_nan() { f64::NAN } else { 0.0 };
+                let from_zero = |count| Series {
+                    reading: Reading { count, ..Reading::default() },
+                    read_ms: backlog.from_ms,
+                    ..Series::default()
+                };
+                let mut series = known.remove(&labels).unwrap_or_else(|| from_zero(count));
+                if reading.count.is_nan() {
+                    backlog.increases.push(Fields { nan: Some(1), ..fields }.increase(now_ms, 0, 0.0));
                 } else {
-                    increases.retain(|(weight, ..)| *weight > 0);
+                    if !series.reading.count.is_nan() && !reading.follows(&series.reading) {
+                        (series, backlog.has_reset) = (from_zero(0.0), true);
+                    }
+                    series.update(now_ms, reading, &fields, names_now, &mut backlog.increases);
                 }
-                for (weight, le, observed) in increases {
-                    pieces(weight).for_each(|weight| {
-                        send(Record {
-                            labels: &labels,
-                            weight,
-                            fraction: fraction.take(),
-                            le,
-                            observed,
-                            highest,
-                            mean,
-                            mean_rest,
-                            bounds: &bounds,
-                            names_all,
-                        })
-                    });
-                }
+                known.insert(labels, series);
             }
-            let up_to = totals.iter().scan(0, |under: &mut u64, total| {
-                *under = under.saturating_add(*total);
-                Some(*under)
-            });
-            let sent = reading.bounds().zip(up_to).collect();
-            let Reading { count, buckets, .. } = reading;
-            self.0.insert(labels, Series { count, buckets, sent, sum, seen: now });
+            known.retain(|_, series| backlog.from_ms.saturating_sub(series.read_ms) < MEMORY_MS);
+            self.metrics.insert(metric, known);
         }
-        self.0.retain(|_, series| now.duration_since(series.seen) < MEMORY);
+        backlog
+    }
+}
+
+impl Fields<'_> {
+    fn increase(&self, since_ms: u64, weight: u64, fraction: f64) -> Increase {
+        let fields = serde_json::to_string(self).expect("a record is a map with strings for keys");
+        Increase { since_ms, weight, fraction, fields }
+    }
+}
+
+impl Series {
+    /// Nothing counts if it has had no number. To be named, it gives a record of its lowest bucket, which passes a test of
+    /// any of its bounds, even if that has not risen.
+    fn update(
+        &mut self,
+        now_ms: u64,
+        reading: Reading,
+        fields: &Fields,
+        is_named: bool,
+        out: &mut Vec<Increase>,
+    ) {
+        let is_first = self.reading.count.is_nan();
+        let fraction = reading.count.fract() - self.reading.count.fract();
+        let fraction = if reading.buckets.is_empty() && fraction.is_normal() { fraction } else { 0.0 };
+        let totals = reading.totals();
+        let sent = if is_first { totals.clone() } else { reading.share_out(&self.sent) };
+        // None falls when an exporter reads its buckets one by one.
+        let totals = Vec::from_iter(totals.iter().zip(&sent).map(|(total, sent)| *total.max(sent)));
+        let count: f64 = totals.iter().zip(&sent).map(|(total, sent)| (total - sent) as f64).sum();
+        let mean = match reading.sum {
+            Some(total) => Some((total - self.sum) / count.max(1.0)).filter(|mean| mean.is_finite()),
+            None => fields.labels.is_some_and(|it| it[NAME].ends_with("_sum")).then_some(1.0),
+        };
+        if count > 0.0 || is_first {
+            self.sum = reading.sum.unwrap_or(0.0);
+        }
+        let bounds = if count > 0.0 || is_named { reading.listed_bounds() } else { String::new() };
+        let fields = Fields { mean, mean_rest: mean.and_then(rest_of), bounds: &bounds, ..fields.clone() };
+        for (bucket, (&from, &to)) in sent.iter().zip(&totals).enumerate() {
+            let mut increases = reading.increases(bucket, from, to);
+            if (is_named || fraction != 0.0) && bucket == 0 && from == to {
+                increases.truncate(1);
+            } else {
+                increases.retain(|(weight, ..)| *weight > 0);
+            }
+            for (weight, le, observed) in increases {
+                let fields =
+                    Fields { le, observed, highest: reading.highest_under(bucket), ..fields.clone() };
+                out.push(fields.increase(self.read_ms, weight, fraction));
+            }
+        }
+        let up_to = totals.iter().scan(0, |under: &mut u64, total| {
+            *under = under.saturating_add(*total);
+            Some(*under)
+        });
+        self.sent = reading.bounds().zip(up_to).collect();
+        (self.reading, self.read_ms) = (reading, now_ms);
     }
 }
 
@@ -150,16 +165,9 @@ fn rest_of(mean: f64) -> Option<f64> {
     Some(mean - rounded.to_string().parse::<f64>().ok()?).filter(|rest| *rest != 0.0)
 }
 
-/// A weight in pieces that a site takes. Of one that would need very many, the last is too heavy, and is counted as rejected.
-fn pieces(weight: u64) -> impl Iterator<Item = u64> {
-    let most = u64::from(u32::MAX);
-    let whole = (weight.saturating_sub(1) / most).min(MAX_PIECES);
-    (0..whole).map(move |_| most).chain([weight - whole * most])
-}
-
 impl Reading {
     /// Whether it can have counted on from an earlier one, with no reset between.
-    fn follows(&self, earlier: &Series) -> bool {
+    fn follows(&self, earlier: &Self) -> bool {
         let then = |bound: f64| {
             earlier.buckets.binary_search_by(|it| it.0.total_cmp(&bound)).map(|at| earlier.buckets[at].1)
         };

@@ -42,6 +42,10 @@ impl Recent {
         self.lines.drain(..self.lines.len().saturating_sub(KNOWN_LINES));
     }
 
+    pub fn forget_lines(&mut self) {
+        self.lines.clear();
+    }
+
     pub fn has_times(&self) -> bool {
         self.unix_ms.is_some()
     }
@@ -112,6 +116,6 @@ pub fn time_at_end(lines: &[u8], format: &LogFormat) -> Option<i64> {
     split(lines).rev().take(DATING_LINES).filter_map(|line| format.unix_ms_of(line)).max()
 }
 
-fn split(lines: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+pub fn split(lines: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
     lines.split_inclusive(|&byte| byte == b'\n')
 }

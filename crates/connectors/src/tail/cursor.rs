@@ -2,11 +2,11 @@
 
 use std::io;
 
-use safezone_ingest::LogFormat;
 use serde::{Deserialize, Serialize};
 
 use super::breaks::{Doubt, Recent};
 use super::source::{BATCH_BYTES, Fingerprint, HEAD_BYTES, Identity, Source};
+use super::timeline::Round;
 
 /// How much of the end of what has been seen stands for it.
 const END_BYTES: u64 = 1024;
@@ -33,7 +33,7 @@ pub struct Cursor {
     /// Whether the file had more lines than have been chosen, when it was last looked at.
     #[serde(default)]
     pub is_behind: bool,
-    /// Whether it is the copy of a log that was emptied, so that its last line may end in that log.
+    /// Whether it is the copy of a log that was emptied, so that its last line will never get its end.
     #[serde(default)]
     pub is_continued: bool,
     /// Whether it has gone on in a copy of its file, to which no server writes.
@@ -120,23 +120,24 @@ impl Cursor {
         (self.sending_bytes > 0).then(|| source.read(self.sent_bytes, self.sending_bytes)).transpose()
     }
 
-    /// Chooses a batch of whole lines that have not been sent. It is empty if there are none.
-    pub fn choose(
-        &mut self,
-        source: &mut Source,
-        recent: &Recent,
-        format: &LogFormat,
-    ) -> io::Result<Vec<u8>> {
+    /// Chooses a batch of whole lines that have not been sent, as far as the `round` goes. It is empty if there are none.
+    pub fn choose(&mut self, source: &mut Source, recent: &Recent, round: &mut Round) -> io::Result<Vec<u8>> {
         loop {
-            let lines = source.read_lines(self.sent_bytes)?;
-            let is_behind = source.known_bytes()? > self.sent_bytes + BATCH_BYTES;
+            let (mut lines, mut doubt) = (source.read_lines(self.sent_bytes)?, self.doubt);
+            let repeated = recent.pass_repeats(&mut doubt, &lines, round.format);
+            let due = repeated + round.take(source, self.sent_bytes + repeated as u64, &lines[repeated..])?;
+            let is_behind = due < lines.len() || source.known_bytes()? > self.sent_bytes + BATCH_BYTES;
             // A file that has just been emptied has not been caught up with.
             self.is_behind = is_behind || self.is_behind && !self.fits(source)?;
+            lines.truncate(due);
             let mut lines = self.claim(source, lines)?;
-            let repeated = recent.pass_repeats(&mut self.doubt, &lines, format);
+            if lines.is_empty() {
+                return Ok(lines);
+            }
+            self.doubt = doubt;
             self.sent_bytes += repeated as u64;
             self.sending_bytes -= repeated as u64;
-            if repeated < lines.len() || lines.is_empty() {
+            if repeated < lines.len() {
                 lines.drain(..repeated);
                 return Ok(lines);
             }

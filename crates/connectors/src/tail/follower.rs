@@ -1,180 +1,290 @@
-//! Numbered batches from a log, which stay the same across a crash until they are acknowledged.
+//! Numbered batches from the logs, which stay the same across a crash until they are acknowledged.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
-use anyhow::Context;
-use bytes::Bytes;
-use safezone_ingest::LogFormat;
+use anyhow::{Context, anyhow, bail};
+use safezone_ingest::whole_records_len;
 use safezone_net::files;
-use serde::{Deserialize, Serialize};
 
+use super::TailArgs;
 use super::chain::{Chain, Place};
-use super::source::Fingerprint;
+use super::pattern::Logs;
+use super::source::{Fingerprint, Source};
+use super::state::State;
+use super::timeline::{Loss, Round, Timeline};
+use crate::clock::BATCH_MS;
+use crate::deliver::Batch;
+use crate::shipper::Notice;
 
-pub struct Batch {
-    /// With `number`, what the site knows the batch by.
-    pub stream: u64,
-    pub number: u32,
-    pub lines: Bytes,
-    /// If an earlier run may have sent it, when that one chose it.
-    pub chosen_earlier: Option<SystemTime>,
-}
-
-/// What is kept across restarts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct State {
-    /// Random, and drawn afresh for each run's first new batch, so that no two shippers share it.
-    stream: u64,
-    /// The number of the last batch that was chosen, and when that was.
-    number: u32,
-    chosen: SystemTime,
-    /// Of that batch's lines, until they are acknowledged.
-    #[serde(default)]
-    in_flight: Option<Fingerprint>,
-    #[serde(flatten)]
-    place: Place,
-}
+/// An idle `tail` saves this often when it last looked, since a backlog is dated from then.
+const SAVE_MS: u64 = 5_000;
 
 pub struct Follower {
-    state_file: PathBuf,
-    /// A copy of the batch in flight, in case the log is edited. It is not synced, since the log is.
-    spool_file: PathBuf,
-    /// Its place is the one that was last saved. The current one is the chain's.
-    state: State,
-    chain: Chain,
+    args: TailArgs,
+    pub logs: Logs,
+    /// Its places are those that were last saved. The current ones are the chains'.
+    pub state: State,
+    saved_ms: Option<u64>,
+    pub chains: Vec<Chain>,
+    /// What [`Logs::files`] last gave.
+    files: Vec<PathBuf>,
     /// Whether this run has drawn the stream's name. One that was saved may be in a copy of the state too.
     has_own_stream: bool,
+    /// Why a log could not be read for the last batch. The others are sent all the same.
+    pub failure: Option<String>,
 }
 
 impl Follower {
-    /// With no saved state, begins after what the log holds; or, with `from_start`, before it.
-    pub fn open(log: &Path, format: &LogFormat, state_file: &Path, from_start: bool) -> anyhow::Result<Self> {
-        let state = match files::read_if_present(state_file)? {
-            Some(json) => {
-                serde_json::from_slice(&json).context("it is damaged; remove it to start afresh")?
-            }
-            None => State {
-                stream: rand::random(),
-                number: 0,
-                chosen: SystemTime::now(),
-                in_flight: None,
-                place: Place::first(log, from_start, format)?,
-            },
+    /// With no saved state, begins after what the logs hold; or, with `--from-start`, before it.
+    pub fn open(args: &TailArgs) -> anyhow::Result<Self> {
+        let (logs, cannot_keep) =
+            (Logs::new(&args.file)?, || format!("cannot keep --state {}", args.state.display()));
+        let saved = State::load(&args.state, &logs).with_context(cannot_keep)?;
+        let (is_first, mut state) = (saved.is_none(), saved.unwrap_or_default());
+        if is_first {
+            state.timeline = Timeline::at(state.clock.now_ms());
+        }
+        let chain = |(log, place): &(String, Place)| {
+            let log = if logs.is_one() && state.places.len() == 1 { logs.path.clone() } else { log.into() };
+            Chain::new(log, args.log_format.clone(), args.rotated.clone(), place.clone())
         };
-        let follower = Self {
-            state_file: state_file.into(),
-            spool_file: state_file.with_added_extension("batch"),
-            chain: Chain::new(log, format.clone(), state.place.clone()),
-            state,
-            has_own_stream: false,
-        };
-        follower.write_state()?;
+        let (chains, args, files) = (state.places.iter().map(chain).collect(), args.clone(), Vec::new());
+        let mut follower =
+            Self { args, logs, state, saved_ms: None, chains, files, has_own_stream: false, failure: None };
+        if follower.state.logs != follower.logs.description() {
+            follower.discover(Some(is_first))?;
+            follower.state.logs = follower.logs.description();
+        }
+        follower.save().with_context(cannot_keep)?;
         Ok(follower)
+    }
+
+    /// Gives each log a chain. One that has appeared is read from its start. For logs that it has only now been given,
+    /// `is_first` says whether it has never followed any.
+    fn discover(&mut self, is_first: Option<bool>) -> anyhow::Result<()> {
+        let files = self.logs.files();
+        if files == self.files && is_first.is_none() {
+            return Ok(());
+        }
+        let known = BTreeSet::from_iter(self.chains.iter().map(|chain| chain.log.clone()));
+        let logs = self.logs.among(&files, self.args.rotated.patterns.is_empty(), &known);
+        let is_given = |log: &PathBuf| logs.iter().any(|it| it.canonicalize().is_ok_and(|it| it == *log));
+        // A log that no longer matches is followed until its files are gone, unless it was given by an earlier pattern.
+        self.chains.retain(|it| {
+            logs.contains(&it.log) || !it.is_empty() && (is_first.is_none() || is_given(&it.log))
+        });
+        let State { clock, timeline, .. } = &mut self.state;
+        let looked =
+            SystemTime::now() - Duration::from_millis(clock.now_ms().saturating_sub(timeline.looked_ms));
+        for log in logs.difference(&known) {
+            let (format, rotated) = (self.args.log_format.clone(), self.args.rotated.clone());
+            let mut chain = Chain::new(log.clone(), format, rotated, Place::new(looked));
+            let file = match Source::open(log) {
+                Err(error) if is_first.is_some() => bail!(cannot_read(log, error)),
+                file => file.ok().flatten(),
+            };
+            let is_claimed =
+                file.as_ref().is_some_and(|file| self.chains.iter().any(|it| it.claims(log, file, true)));
+            let is_old = file
+                .is_some_and(|file| file.made().is_ok_and(|it| clock.of(it) + BATCH_MS < timeline.looked_ms));
+            let is_named = !self.logs.names_a_log || *log == self.logs.path;
+            let from_start = is_first
+                .is_none_or(|is_first| if is_first { self.args.from_start && is_named } else { !is_old });
+            if is_first.is_some() && !is_claimed {
+                chain.begin(from_start).map_err(|error| anyhow!(cannot_read(log, error)))?;
+            }
+            if from_start && !is_claimed && (is_old || is_first == Some(true)) {
+                timeline.floor_ms = 0;
+                timeline.covered_ms.take_if(|_| is_first == Some(true));
+            }
+            self.chains.push(chain);
+        }
+        self.files = files;
+        Ok(())
     }
 
     /// Whether there were more lines than the last batch had room for.
     pub fn is_behind(&self) -> bool {
-        self.state.place.cursors.iter().any(|cursor| cursor.is_behind)
+        self.chains.iter().any(Chain::is_behind)
     }
 
     /// See [`Chain::has_log`].
     pub fn has_log(&self) -> bool {
-        self.chain.has_log()
+        self.chains.iter().any(Chain::has_log)
+    }
+
+    pub fn has_had_log(&self) -> bool {
+        self.state.number > 0 || self.chains.iter().any(|chain| !chain.is_empty())
     }
 
     /// The next batch. It is the same one, also after a restart, until [`Self::advance`].
-    pub fn next(&mut self) -> io::Result<Option<Batch>> {
-        self.chain.survey()?;
-        let (lines, chosen_earlier) = match self.in_flight()? {
-            Some(lines) => (Some(lines), Some(self.state.chosen)),
-            None => (self.choose()?, None),
+    pub fn next(&mut self) -> anyhow::Result<Option<Batch>> {
+        let now_ms = self.state.clock.now_ms();
+        self.discover(None)?;
+        self.failure = None;
+        let mut readable = Vec::new();
+        for index in 0..self.chains.len() {
+            let (before, rest) = self.chains.split_at_mut(index);
+            let (chain, after) = rest.split_first_mut().expect("the index is a chain's");
+            let is_anothers = |path: &Path, file: &Source, is_a_log| {
+                before.iter().chain(&*after).any(|it| it.claims(path, file, is_a_log))
+            };
+            match chain.survey(&is_anothers).and_then(|()| chain.retire_quiet_files()) {
+                Ok(()) => readable.push(index),
+                Err(error) => self.failure = Some(cannot_read(&chain.log, error)),
+            }
+            if let Some(loss) = chain.loss.take() {
+                self.state.timeline.lose_until(now_ms, loss);
+                self.saved_ms = None;
+            }
+        }
+        let (lines, chosen_earlier_ms) = match self.in_flight()? {
+            Some(lines) => (lines, Some(self.state.chosen_ms)),
+            None => (self.choose(now_ms, &readable)?, None),
         };
-        self.chain.retire_quiet_files()?;
-        self.save()?;
+        self.save().context("cannot keep --state")?;
         let State { stream, number, .. } = self.state;
-        Ok(lines.map(|lines| Batch { stream, number, lines: lines.into(), chosen_earlier }))
+        Ok((!lines.is_empty()).then(|| Batch { stream, number, lines: lines.into(), chosen_earlier_ms }))
     }
 
-    /// The last batch has been acknowledged.
-    pub fn advance(&mut self) {
+    /// That of the batch in flight, or else of all the time for which there is nothing more to send.
+    pub fn notice(&self) -> Notice {
+        let State { timeline, clock, in_flight, dated_ms, .. } = &self.state;
+        timeline.notice(if in_flight.is_some() { *dated_ms } else { timeline.floor_ms }, clock.now_ms())
+    }
+
+    /// The last batch needs no more sending. Unless the site `has_it`, its time is a hole.
+    pub fn advance(&mut self, has_it: bool) {
+        if !has_it {
+            self.state.timeline.lose_until(self.state.dated_ms, Loss::Lines);
+        }
         self.state.in_flight = None;
-        self.chain.advance();
-    }
-
-    /// The last batch will not be sent again, though the site may lack it.
-    pub fn give_up_batch(&mut self) {
-        self.chain.note_loss(self.state.chosen);
-        self.advance();
-    }
-
-    /// Since when lines may have been lost, until [`Self::forget_loss`].
-    pub fn lost_since(&self) -> Option<SystemTime> {
-        self.state.place.lost_since
-    }
-
-    /// The site has been told of the loss.
-    pub fn forget_loss(&mut self) {
-        self.chain.forget_loss();
-    }
-
-    /// Has a file that is gone looked for in these directories too.
-    pub fn search_in(&mut self, old_dirs: &[PathBuf]) {
-        self.chain.old_dirs = old_dirs.into();
+        self.chains.iter_mut().for_each(Chain::advance);
     }
 
     /// Goes on as another shipper would, because the site has other batches from this one.
-    pub fn rename_stream(&mut self) -> io::Result<()> {
-        self.state.stream = rand::random();
-        self.write_state()
+    pub fn rename_stream(&mut self) {
+        (self.state.stream, self.saved_ms) = (rand::random(), None);
     }
 
-    pub fn save(&mut self) -> io::Result<()> {
-        let place = self.chain.place();
-        // Only its time shows that an empty log was emptied again while it was watched.
-        let is_emptied =
-            place.looked != self.state.place.looked && place.cursors.last().is_some_and(|it| it.is_blank());
-        if !is_emptied && (&place.cursors, place.lost_since) == (&self.state.place.cursors, self.lost_since())
-        {
-            return Ok(());
+    /// Saves the state if a place has changed, or `SAVE_MS` have passed.
+    fn save(&mut self) -> io::Result<()> {
+        let places = Vec::from_iter(self.chains.iter().map(|it| (it.log.display().to_string(), it.place())));
+        let is_alike = |((_, one), (_, other)): (&(String, Place), &(String, Place))| {
+            // Only its time shows that an empty log was emptied again while it was watched.
+            one.cursors == other.cursors
+                && (one.looked == other.looked || one.cursors.last().is_none_or(|it| !it.is_blank()))
+        };
+        let is_saved =
+            places.len() == self.state.places.len() && places.iter().zip(&self.state.places).all(is_alike);
+        let now_ms = self.state.clock.now_ms();
+        if !is_saved || self.saved_ms.is_none_or(|saved_ms| now_ms >= saved_ms + SAVE_MS) {
+            (self.state.places, self.saved_ms) = (places, None);
+            self.state.save(&self.args.state)?;
+            self.saved_ms = Some(now_ms);
         }
-        let saved = std::mem::replace(&mut self.state.place, place);
-        self.write_state().inspect_err(|_| self.state.place = saved)
+        Ok(())
     }
 
-    fn write_state(&self) -> io::Result<()> {
-        files::replace(&self.state_file, &serde_json::to_vec(&self.state)?)
+    pub fn close(mut self) -> anyhow::Result<()> {
+        self.saved_ms = None;
+        self.save().with_context(|| format!("cannot keep --state {}", self.args.state.display()))
+    }
+
+    /// A copy of the batch in flight, in case a log is edited. It is not synced, since the logs are.
+    fn spool_file(&self) -> PathBuf {
+        self.args.state.with_added_extension("batch")
     }
 
     fn in_flight(&mut self) -> io::Result<Option<Vec<u8>>> {
-        let in_log = self.chain.sending()?;
-        let Some(fingerprint) = self.state.in_flight else { return Ok(in_log) };
-        let mut copies = in_log.into_iter().chain(files::read_if_present(&self.spool_file)?);
+        let parts = self.chains.iter_mut().filter_map(|chain| chain.sending().transpose());
+        let in_logs = parts.collect::<io::Result<Vec<_>>>()?.concat();
+        let Some(fingerprint) = self.state.in_flight else {
+            return Ok(Some(in_logs).filter(|it| !it.is_empty()));
+        };
+        let mut copies = [in_logs].into_iter().chain(files::read_if_present(&self.spool_file())?);
         let lines = copies.find(|lines| Fingerprint::of(lines) == fingerprint);
         if lines.is_none() {
             tracing::warn!(
                 "a break: the batch that was being sent is gone, and is lost unless the site has it"
             );
-            self.give_up_batch();
+            self.advance(false);
         }
         Ok(lines)
     }
 
-    fn choose(&mut self) -> io::Result<Option<Vec<u8>>> {
-        let Some(lines) = self.chain.choose()? else { return Ok(None) };
-        // On a full disk the lines must go all the same, and a copy that is cut short is known by its fingerprint.
-        let _ = overwrite(&self.spool_file, &lines);
-        let state = &mut self.state;
-        // No batch is in doubt now, and the name is saved with this one before it is sent.
-        if !std::mem::replace(&mut self.has_own_stream, true) {
-            state.stream = rand::random();
+    /// Takes the oldest lines of the chains with these indices, as long as they are within one batch's time.
+    fn choose(&mut self, now_ms: u64, indices: &[usize]) -> io::Result<Vec<u8>> {
+        let (is_whole, spool_file) = (self.failure.is_none() && self.has_log(), self.spool_file());
+        let State { timeline, clock, .. } = &mut self.state;
+        let format = &self.args.log_format;
+        let mut round = Round { format, clock, now_ms, floor_ms: None, taken_ms: None, left_ms: None };
+        let is_watching = timeline.is_watching(now_ms);
+        for &index in indices.iter().filter(|_| is_watching) {
+            let silent_since_ms = clock.of(self.chains[index].written_before);
+            if silent_since_ms + BATCH_MS < now_ms {
+                timeline.notice_flush(&round, &self.chains[index].peek()?, silent_since_ms);
+            }
         }
-        (state.number, state.chosen) = (state.number.wrapping_add(1), SystemTime::now());
-        state.in_flight = Some(Fingerprint::of(&lines));
-        Ok(Some(lines))
+        let (mut lines, mut dated_ms, mut is_behind) = (Vec::new(), now_ms, true);
+        while lines.is_empty() && is_behind {
+            round.floor_ms = Some(timeline.floor_ms).filter(|_| !is_watching || timeline.trail_ms() > 0);
+            // The batch ends where the first log does that may have more lines of its time.
+            let (mut last_ms, mut end_ms, mut next_ms) = (timeline.floor_ms, u64::MAX, None);
+            let mut is_full = false;
+            is_behind = false;
+            for &index in indices {
+                let (chain, is_skipped) = (&mut self.chains[index], is_full);
+                match if is_skipped { Ok(Vec::new()) } else { chain.choose(&mut round) } {
+                    Ok(more) => {
+                        // Half a line must be the last.
+                        is_full |= more.last().is_some_and(|&last| last != b'\n')
+                            || indices.len() > 1 && whole_records_len(&more) < more.len();
+                        lines.extend(more);
+                    }
+                    Err(error) => self.failure = Some(cannot_read(&chain.log, error)),
+                }
+                let (taken_ms, left_ms) =
+                    (round.taken_ms.take().unwrap_or(timeline.floor_ms), round.left_ms.take());
+                last_ms = last_ms.max(taken_ms);
+                next_ms = next_ms.into_iter().chain(left_ms).min();
+                if is_skipped || chain.is_behind() {
+                    (is_behind, end_ms) = (true, end_ms.min(left_ms.unwrap_or(taken_ms)));
+                }
+            }
+            if round.floor_ms.is_some() {
+                dated_ms = last_ms.min(end_ms);
+                timeline.floor_ms = next_ms.filter(|_| lines.is_empty()).unwrap_or(dated_ms);
+            }
+            if next_ms.is_none() {
+                break;
+            }
+        }
+        if is_whole && self.failure.is_none() && !is_behind {
+            timeline.catch_up(now_ms);
+        }
+        if !lines.is_empty() {
+            // On a full disk the lines must go all the same, and a copy that is cut short is known by its fingerprint.
+            let _ = overwrite(&spool_file, &lines);
+            let state = &mut self.state;
+            // No batch is in doubt now, and the name is saved with this one before it is sent.
+            if !std::mem::replace(&mut self.has_own_stream, true) {
+                state.stream = rand::random();
+            }
+            (state.number, state.chosen_ms, state.dated_ms) =
+                (state.number.wrapping_add(1), now_ms, dated_ms);
+            state.in_flight = Some(Fingerprint::of(&lines));
+        }
+        Ok(lines)
     }
+}
+
+fn cannot_read(log: &Path, error: io::Error) -> String {
+    format!("cannot read the log {}: {error}", log.display())
 }
 
 /// Keeps the file's pages. Truncating it first would free them, and have ext4 write every batch to the disk.

@@ -1,53 +1,49 @@
-//! `safezone tail`: an access log to a site, each line once.
+//! `safezone tail`: access logs to a site, each line once.
 //!
-//! A batch's extent and number are saved before it is sent. So after a crash the very same batch goes again under the
-//! very same number, and the site counts it once.
+//! A batch's extent, number and date are saved before it is sent. So after a crash the very same batch goes again under
+//! the very same number, and the site counts it once.
 
 mod archive;
 mod breaks;
 mod chain;
 mod cursor;
-mod deliver;
 mod follower;
 mod gzip;
-mod heartbeat;
-mod naming;
+mod pattern;
 mod rotations;
 mod source;
+mod state;
 #[cfg(test)]
 mod tests;
+mod timeline;
 
-use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use safezone_ingest::{LogFormat, Problem};
+use safezone_ingest::LogFormat;
 use safezone_net::files;
-use safezone_net::{Client, ClientArgs};
-use tokio::sync::Notify;
 use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
 
-use self::deliver::path_for;
-pub(crate) use self::deliver::{Delivery, FAREWELL, deliver, report_gap, retire};
-pub(crate) use self::follower::Batch;
 use self::follower::Follower;
-use self::heartbeat::Heartbeat;
-use crate::api::Answer;
+use self::rotations::Rotated;
+use self::timeline::Loss;
+use crate::deliver::{Delivery, Flaws};
+use crate::shipper::{Health, Notice, Shipper, SourceArgs};
 
 const POLL: Duration = Duration::from_millis(100);
-/// A log may be unreadable for a moment of its rotation. After this long the site is told that it lacks input.
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// What the site is told, so that it waits for 5 s. A slow sync of the log must not blind it.
+const STATED_INTERVAL_MS: u64 = 2_500;
+/// A log may be missing or unreadable for a moment of its rotation. After this long the site is told that it lacks input.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// A log with a flaw in every batch would otherwise cause ten warnings a second.
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The flags of `safezone tail`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct TailArgs {
-    /// The log, which may be compressed with gzip
+    /// The log, or a pattern such as '/var/log/nginx/*.log' in quotes. A date in a log's name stands for any date
     pub file: PathBuf,
-    /// A file in which to keep how far the log has been sent
+    /// A file in which to keep how far the logs have been sent
     #[arg(long, value_name = "FILE")]
     pub state: PathBuf,
     /// How lines that are not JSON are laid out: combined, common, vhost_combined, haproxy, haproxy_raw, envoy,
@@ -55,149 +51,97 @@ pub struct TailArgs {
     #[arg(long, value_name = "FORMAT", default_value = "combined", env = "SAFEZONE_LOG_FORMAT")]
     pub log_format: LogFormat,
     // Off by default. It counts the lines that were written before the first run. That gain was not measured. It is
-    // off because a line counts in the tick in which the site takes it, so old lines that are not late pass for new
-    // traffic. Turn it on for a trial, or for a log that has only just begun. No journal entry covers it.
-    /// On the first run, also send the lines that are there already; the site takes those that are not late
+    // off because a long log takes a while to send, and the site lacks the new lines meanwhile. Turn it on for a trial,
+    // or for a log that has only just begun. No journal entry covers it.
+    /// On the first run, also send the lines that are there already, each at its own time
     #[arg(long)]
     pub from_start: bool,
-    /// Logrotate's olddir, if that is neither in the log's directory nor beside it
-    #[arg(long = "olddir", value_name = "DIR")]
-    pub old_dirs: Vec<PathBuf>,
-    /// On SIGTERM, have the site stop waiting for this log. Use it for a server that does not come back, as under an autoscaler.
-    /// For a restart, stop it with SIGUSR1
-    #[arg(long, env = "SAFEZONE_RETIRE_ON_STOP", value_parser = clap::builder::BoolishValueParser::new())]
-    pub retire_on_stop: bool,
     #[command(flatten)]
-    #[expect(missing_docs, reason = "clap would print it as the command's help")]
-    pub site: ClientArgs,
+    rotated: Rotated,
+    #[command(flatten)]
+    source: SourceArgs,
 }
 
-/// Follows the log until SIGTERM or SIGINT, or until the site refuses in a way that asking again cannot mend.
+/// Follows the logs until SIGTERM or SIGINT, or until the site refuses in a way that asking again cannot mend.
 pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     let shutdown = safezone_net::daemon_shutdown_signal();
     let stop = safezone_net::or_restart_signal(&shutdown);
-    let is_leaving = || args.retire_on_stop && shutdown.is_cancelled();
-    let client = args.site.client()?;
-    let cannot_keep = || format!("cannot keep --state {}", args.state.display());
-    let lock_file = args.state.with_added_extension("lock");
-    let _lock = files::lock(&lock_file).with_context(cannot_keep)?;
-    let mut follower = Follower::open(&args.file, &args.log_format, &args.state, args.from_start)
-        .with_context(cannot_keep)?;
-    tracing::info!(file = %args.file.display(), site = client.url(), "following");
-    follower.search_in(&args.old_dirs);
-    let (mut heartbeat, caught_up) = (Heartbeat::new(&client, &args.file, &lock_file), Notify::new());
-    tokio::select! {
-        done = follow(args, &client, &mut follower, &stop, &caught_up) => done?,
-        _ = heartbeat.keep_up(&caught_up) => {}
-    }
-    follower.save().with_context(cannot_keep)?;
-    if is_leaving() {
-        return heartbeat.retire().await;
-    }
-    heartbeat.stop().await;
+    safezone_net::raise_descriptor_limit();
+    let lock = files::lock(&args.state.with_added_extension("lock"));
+    let _lock = lock.with_context(|| format!("cannot keep --state {}", args.state.display()))?;
+    let mut follower = Follower::open(args)?;
+    let mut shipper = Shipper::new(&args.source, &follower.logs.description(), follower.state.clock.clone())?;
+    shipper.replaces = follower.state.name.replace(shipper.name.clone());
+    tracing::info!(source = shipper.name, site = shipper.site.url(), "following");
+    stop.run_until_cancelled(follow(args, &mut shipper, &mut follower)).await.transpose()?;
+    // One that has never had a log, as after a slip in its path, is not waited for.
+    let is_leaving = args.source.retire_on_stop && shutdown.is_cancelled() || !follower.has_had_log();
+    let notice = Some(follower.notice()).filter(|_| follower.state.in_flight.is_none());
+    let notice = notice.unwrap_or(Notice::at(shipper.clock.now_ms(), Health::Up));
+    follower.close()?;
+    shipper.say(Notice { health: Health::Stopping { is_leaving }, ..notice }).await;
     Ok(())
 }
 
-async fn follow(
-    args: &TailArgs,
-    client: &Client,
-    follower: &mut Follower,
-    stop: &CancellationToken,
-    caught_up: &Notify,
-) -> anyhow::Result<()> {
-    let (path, mut flaws, mut max_bytes) = (path_for(&args.log_format), Flaws::default(), usize::MAX);
-    let (mut failing_since, mut last_seen) = (None, Instant::now());
-    while !stop.is_cancelled() {
-        flaws.warn();
-        let next = follower.next().and_then(|batch| {
-            if batch.is_some() || follower.has_log() {
-                last_seen = Instant::now();
-            } else if last_seen.elapsed() >= PATIENCE {
-                return Err(io::Error::other(
-                    "the log is gone, and its server may still write to it; have that reopen it",
-                ));
-            }
-            Ok(batch)
-        });
-        let batch = match next {
-            Ok(batch) => batch,
-            Err(error) => {
-                let since = *failing_since.get_or_insert_with(|| {
-                    tracing::error!(%error, "cannot read the log or save --state; will keep trying");
-                    last_seen
-                });
-                if since.elapsed() >= PATIENCE {
-                    stop.run_until_cancelled(report_gap(client, since.elapsed())).await.transpose()?;
+async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower) -> anyhow::Result<()> {
+    // It is the site that reads the lines, since only it knows which fields are declared.
+    let format = String::from_iter(form_urlencoded::byte_serialize(args.log_format.as_str().as_bytes()));
+    let (parameters, mut flaws) = (format!("check_age=true&log_format={format}"), Flaws::default());
+    let (mut was_well, mut was_down, mut covered) = (Instant::now(), false, None::<Instant>);
+    loop {
+        let next = follower.next();
+        let is_missing = next.as_ref().is_ok_and(Option::is_none) && !follower.has_log();
+        let missing =
+            is_missing.then(|| "there is no such log; if it was deleted, have its server reopen it".into());
+        let failure =
+            next.as_ref().err().map(|error| format!("{error:#}")).or(follower.failure.clone()).or(missing);
+        was_well = if failure.is_none() { Instant::now() } else { was_well };
+        let is_down = was_well.elapsed() >= PATIENCE;
+        match (std::mem::replace(&mut was_down, is_down), is_down) {
+            (false, true) => tracing::error!(error = failure, "cannot send every line; will keep trying"),
+            (true, false) => tracing::info!("following the log again"),
+            _ => {}
+        }
+        if is_down && is_missing {
+            follower.state.timeline.lose_until(shipper.clock.now_ms(), Loss::Moment);
+        }
+        shipper.every_ms = STATED_INTERVAL_MS + follower.state.timeline.trail_ms();
+        let notice =
+            if is_down { Notice::at(follower.notice().to_ms, Health::Down) } else { follower.notice() };
+        if let Ok(Some(batch)) = next {
+            match shipper.deliver(&parameters, &batch, notice).await? {
+                Delivery::Taken(answers) => {
+                    covered = if notice.from_ms < notice.to_ms { Some(Instant::now()) } else { covered };
+                    follower.state.timeline.acknowledge(notice);
+                    follower.advance(true);
+                    flaws.note(answers);
                 }
-                sleep(PATIENCE / 4).await;
-                continue;
-            }
-        };
-        if failing_since.take().is_some() {
-            tracing::info!("following the log again");
-        }
-        if let Some(since) = follower.lost_since() {
-            let report = report_gap(client, since.elapsed().unwrap_or_default());
-            if stop.run_until_cancelled(report).await.transpose()?.is_some() {
-                follower.forget_loss();
+                Delivery::Skipped => follower.advance(false),
+                Delivery::Overtaken => {
+                    tracing::warn!(
+                        "--state is an old copy, or another tail has a copy of it; going on under a new name"
+                    );
+                    shipper.id = rand::random();
+                    follower.rename_stream();
+                }
             }
         }
-        let Some(batch) = batch else {
-            caught_up.notify_one();
-            sleep(POLL).await;
+        if follower.is_behind() && failure.is_none() {
+            tokio::task::yield_now().await;
             continue;
-        };
-        let delivery = deliver(client, &path, &batch, &mut max_bytes);
-        match stop.run_until_cancelled(delivery).await.transpose()? {
-            Some(Delivery::Done(answers)) if answers.is_empty() => follower.give_up_batch(),
-            Some(Delivery::Done(answers)) => {
-                follower.advance();
-                answers.into_iter().for_each(|answer| flaws.add(answer));
+        }
+        if (is_down || follower.state.in_flight.is_none())
+            && covered.is_none_or(|at| at.elapsed() >= HEARTBEAT)
+        {
+            let notice =
+                if is_down { Notice::at(shipper.clock.now_ms(), Health::Down) } else { follower.notice() };
+            covered = Some(Instant::now());
+            if shipper.say(notice).await && !is_down {
+                follower.state.timeline.acknowledge(notice);
             }
-            Some(Delivery::Overtaken) => {
-                tracing::warn!(
-                    "--state is an old copy, or another tail has a copy of it; going on under a new name"
-                );
-                follower.rename_stream().context("cannot keep --state")?;
-            }
-            None => {}
+            flaws.note(Vec::new());
         }
         // Lines that trickle in are gathered, or each would cost an fsync here and one at the site.
-        if (batch.lines.len() as u64) < source::BATCH_BYTES / 2 {
-            caught_up.notify_one();
-            sleep(POLL).await;
-        } else if !follower.is_behind() {
-            caught_up.notify_one();
-        }
-    }
-    Ok(())
-}
-
-/// What has been wrong with the lines since the last warning.
-#[derive(Default)]
-struct Flaws {
-    rejected: u64,
-    late: u64,
-    unreadable: u64,
-    first: Option<Problem>,
-    warned: Option<Instant>,
-}
-
-impl Flaws {
-    fn add(&mut self, answer: Answer) {
-        self.rejected += u64::from(answer.rejected);
-        self.late += u64::from(answer.late);
-        self.unreadable += u64::from(answer.unreadable);
-        self.first = self.first.take().or(answer.errors.into_iter().next());
-    }
-
-    fn warn(&mut self) {
-        let Self { rejected, late, unreadable, ref first, warned } = *self;
-        if rejected + late + unreadable == 0 || warned.is_some_and(|at| at.elapsed() < WARNING_INTERVAL) {
-            return;
-        }
-        let first = first.as_ref().map(|problem| &*problem.reason);
-        tracing::warn!(rejected, late, unreadable, first, "the site could not use all of the lines");
-        *self = Self { warned: Some(Instant::now()), ..Self::default() };
+        sleep(POLL).await;
     }
 }

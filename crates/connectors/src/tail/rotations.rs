@@ -1,15 +1,15 @@
-//! The files that lie beside a log under the names that rotation gives.
+//! Which files are a log's rotations: those with the usual names, or those that the operator has declared.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
-use std::os::unix::fs::DirEntryExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io, iter, thread};
 
+use glob::Pattern;
 use safezone_net::files;
 
-use super::naming::is_usual;
 use super::source::{HEAD_BYTES, Source};
 
 /// A directory whose rotations are renamed during each listing is listed so many times, with this pause between.
@@ -17,10 +17,23 @@ const MAX_LISTINGS: usize = 50;
 const LISTING_PAUSE: Duration = Duration::from_millis(5);
 /// As many links in a row as Linux follows.
 const MAX_LINKS: usize = 40;
-pub const LOWEST_PORT: u16 = 80;
+const COMPRESSED: [&str; 5] = [".gz", ".bz2", ".xz", ".zst", ".zstd"];
+const SEPARATORS: [char; 3] = ['.', '-', '_'];
 
 /// The inode of each name.
 pub type Names = BTreeMap<PathBuf, u64>;
+
+/// Where rotations go.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Rotated {
+    /// The files that rotation makes of the log, such as '/var/log/old/access.*.log*', or `none`. By default they are beside
+    /// the log, and have its name with a number or a date
+    #[arg(long = "rotated", value_name = "PATTERN", env = "SAFEZONE_ROTATED")]
+    pub patterns: Vec<Pattern>,
+    /// A further directory for rotations with those usual names, as logrotate's olddir
+    #[arg(long = "olddir", value_name = "DIR")]
+    pub old_dirs: Vec<PathBuf>,
+}
 
 pub struct Rotation {
     pub path: PathBuf,
@@ -29,8 +42,8 @@ pub struct Rotation {
     pub modified: SystemTime,
     /// The earliest time at which it is known to have been there.
     pub made: SystemTime,
-    /// Whether its name ends in a number that may be a port, since rotations have not counted up to it.
-    pub may_be_port: bool,
+    /// If not, it has only been found by its content.
+    pub is_declared: bool,
 }
 
 impl Rotation {
@@ -40,27 +53,59 @@ impl Rotation {
     }
 }
 
-/// The rotations that were modified at `since` or later. Of several copies of one file the fullest comes first:
-/// plain before compressed, since the compressed one may be half written, and then the longest.
-pub fn list(log: &Path, since: SystemTime) -> io::Result<Vec<Rotation>> {
-    list_by(|| names(log), since)
+impl Rotated {
+    /// The rotations of a log that has these paths, of which the first is the one that was given.
+    pub fn names(&self, logs: &[PathBuf]) -> io::Result<Names> {
+        let mut paths =
+            Vec::from_iter(self.patterns.iter().flat_map(|it| glob::glob(it.as_str())).flatten().flatten());
+        for log in logs {
+            // Logrotate's `renamecopy` keeps it there until it has been copied.
+            paths.push(log.with_added_extension("tmp"));
+            let beside = self.patterns.is_empty().then(|| files::parent(log));
+            for dir in beside.into_iter().chain(self.old_dirs.iter().map(PathBuf::as_path)) {
+                // Another directory that is gone, or that this user may not list, must not stop the log itself from being sent.
+                match fs::read_dir(dir) {
+                    Err(error)
+                        if dir == files::parent(&logs[0]) && error.kind() != io::ErrorKind::NotFound =>
+                    {
+                        return Err(error);
+                    }
+                    listed => paths.extend(
+                        listed
+                            .into_iter()
+                            .flatten()
+                            .flatten()
+                            .map(|it| it.path())
+                            .filter(|it| is_usual(it, log)),
+                    ),
+                }
+            }
+        }
+        Ok(paths
+            .into_iter()
+            .filter_map(|path| fs::metadata(&path).ok().map(|file| (path, file.ino())))
+            .collect())
+    }
 }
 
+/// The rotations that were modified at `since` or later. Of several copies of one file the fullest comes first:
+/// plain before compressed, since the compressed one may be half written, and then the longest.
+///
 /// A file that is renamed after its name was read would be missed, and taken to be gone. So the names are read again
 /// afterwards.
-pub fn list_by(
+pub fn list(
     mut read_names: impl FnMut() -> io::Result<Names>,
     since: SystemTime,
 ) -> io::Result<Vec<Rotation>> {
     for _ in 1..MAX_LISTINGS {
         let names = read_names()?;
-        let found = open(&names, since)?;
+        let found = open(names.keys(), since)?;
         if read_names()? == names {
             return Ok(found);
         }
         thread::sleep(LISTING_PAUSE);
     }
-    open(&read_names()?, since)
+    open(read_names()?.keys(), since)
 }
 
 /// The log and, if it is a link, each path that it leads to. Any of them may be the one that is rotated, or be missing just now.
@@ -69,52 +114,39 @@ pub fn paths_of(log: &Path) -> impl Iterator<Item = PathBuf> {
     iter::successors(Some(log.to_owned()), target).take(1 + MAX_LINKS)
 }
 
-/// The rotations under the usual names.
-pub fn names(log: &Path) -> io::Result<Names> {
-    let mut names = names_beside(log)?;
-    for path in paths_of(log).skip(1) {
-        // A directory that is gone, or that this user may not list, must not stop the log itself from being sent.
-        names.extend(names_beside(&path).unwrap_or_default());
-    }
-    Ok(names)
+/// `access.log.1`, `access.log-20270104`, `access-20270104.log` and `access.log.2.gz` are the usual names for rotations of
+/// `access.log`. `access.2.log` and `access.log.443` may be other logs.
+pub fn is_usual(path: &Path, log: &Path) -> bool {
+    let [name, log] = [path, log].map(|it| it.file_name().unwrap_or_default().to_string_lossy());
+    let plain = uncompressed(&name);
+    let (stem, extension) = log.split_at(log.rfind('.').unwrap_or(log.len()));
+    let is_date = |stamp: &str| is_stamp(stamp) && stamp.bytes().filter(u8::is_ascii_digit).count() >= 6;
+    name != log && plain.strip_prefix(&*log).is_some_and(|rest| rest.is_empty() || is_stamp(rest))
+        || plain.strip_prefix(stem).and_then(|rest| rest.strip_suffix(extension)).is_some_and(is_date)
 }
 
-pub fn names_in(dir: &Path, is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<Names> {
-    let mut names = Names::new();
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        if is_wanted(entry.file_name().as_encoded_bytes()) {
-            names.insert(entry.path(), entry.ino());
-        }
-    }
-    Ok(names)
+pub fn uncompressed(name: &str) -> &str {
+    COMPRESSED.iter().find_map(|ending| name.strip_suffix(ending)).unwrap_or(name)
 }
 
-fn names_beside(log: &Path) -> io::Result<Names> {
-    let mut names = names_in(files::parent(log), |name| is_usual(name, log))?;
-    // `access.log.443` is another log if it has rotations of its own.
-    let is_rotation_of =
-        |path: &Path, other: &Path| is_usual(path.file_name().unwrap_or_default().as_encoded_bytes(), other);
-    for other in Vec::from_iter(names.keys().filter(|path| port(path).is_some()).cloned()) {
-        if names.extract_if(.., |path, _| is_rotation_of(path, &other)).count() > 0 {
-            names.remove(&other);
-        }
-    }
-    Ok(names)
+/// Whether it is a separator and then a number or a date, which does not begin with what may be a port.
+fn is_stamp(text: &str) -> bool {
+    let Some(stamp) = text.strip_prefix(SEPARATORS) else { return false };
+    let first = stamp.split(|it: char| !it.is_ascii_digit()).next().and_then(|it| it.parse::<u128>().ok());
+    matches!(first, Some(..80 | 2000..2100 | 65_536..))
+        && stamp.chars().all(|it| "0123456789-_.:T".contains(it))
 }
 
-/// See [`Rotation::made`].
-pub fn made(file: &fs::Metadata) -> io::Result<SystemTime> {
-    file.modified().map(|modified| file.created().map_or(modified, |born| born.min(modified)))
+/// Whether a file's name has the log's stem, and then a number. Only its content can show that it is a rotation.
+pub fn is_named_after(path: &Path, log: &Path) -> bool {
+    let [name, stem] = [path.file_name(), log.file_stem()].map(|it| it.unwrap_or_default().to_string_lossy());
+    let rest = name.strip_prefix(&*stem).filter(|_| path.file_name() != log.file_name());
+    rest.is_some_and(|rest| rest.starts_with(SEPARATORS) && rest.contains(|it: char| it.is_ascii_digit()))
 }
 
-fn port(path: &Path) -> Option<u16> {
-    path.extension()?.to_str()?.parse().ok().filter(|number| *number >= LOWEST_PORT)
-}
-
-fn open(names: &Names, since: SystemTime) -> io::Result<Vec<Rotation>> {
+pub fn open<'a>(paths: impl Iterator<Item = &'a PathBuf>, since: SystemTime) -> io::Result<Vec<Rotation>> {
     let (mut found, mut listed) = (Vec::new(), HashSet::new());
-    for path in names.keys() {
+    for path in paths {
         // One that has just been renamed, or that this user may not read, must not stop the log itself from being sent.
         let Ok(metadata) = fs::metadata(path) else { continue };
         let modified = metadata.modified()?;
@@ -127,11 +159,9 @@ fn open(names: &Names, since: SystemTime) -> io::Result<Vec<Rotation>> {
         };
         // One file may be listed under two paths.
         let Some(source) = source.filter(|it| listed.insert(it.identity)) else { continue };
-        let (head, made) = (source.head()?, made(&metadata)?);
+        let (head, made) = (source.head()?, source.made()?);
         let order = (source.is_compressed()?, Reverse(metadata.len()));
-        let is_listed = |number: u16| names.contains_key(&path.with_extension(number.to_string()));
-        let may_be_port = port(path).is_some_and(|port| !(LOWEST_PORT - 1..port).all(is_listed));
-        found.push((order, Rotation { path: path.clone(), source, head, modified, made, may_be_port }));
+        found.push((order, Rotation { path: path.clone(), source, head, modified, made, is_declared: true }));
     }
     found.sort_by_key(|(order, _)| *order);
     Ok(found.into_iter().map(|(_, rotation)| rotation).collect())

@@ -2,9 +2,8 @@
 
 use std::fs::{self, File, Metadata};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -64,6 +63,12 @@ pub struct Source {
 impl Source {
     /// None if the file is not there, as it may not be in the middle of a rotation.
     pub fn open(path: &Path) -> io::Result<Option<Self>> {
+        // Opening a pipe would wait for a writer.
+        if fs::metadata(path).is_ok_and(|it| !it.is_file()) {
+            return Err(io::Error::other(
+                "it is no file; have the server write to one, in which a place can be kept",
+            ));
+        }
         match File::open(path) {
             Ok(file) => {
                 let identity = Identity::of(&file.metadata()?);
@@ -78,10 +83,10 @@ impl Source {
         self.file.metadata()
     }
 
-    /// Where the file is by now, or was when it was deleted, if the system tells.
-    pub fn path(&self) -> Option<PathBuf> {
-        let path = fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd())).ok()?;
-        Some(path.to_str()?.trim_end_matches(" (deleted)").into())
+    /// The earliest time at which it is known to have been there.
+    pub fn made(&self) -> io::Result<SystemTime> {
+        let file = self.metadata()?;
+        file.modified().map(|modified| file.created().map_or(modified, |born| born.min(modified)))
     }
 
     /// The same file, with nothing of it read yet.

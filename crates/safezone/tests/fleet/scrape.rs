@@ -40,6 +40,7 @@ struct Exporter {
     read: Instant,
     is_troubled: bool,
     is_down: bool,
+    refusals: u32,
     /// For each customer: the requests that were served and that failed, and those that were fast and slow.
     counts: BTreeMap<&'static str, [f64; 4]>,
 }
@@ -74,6 +75,7 @@ impl Exporter {
                 writeln!(page, "{name}{{customer=\"{customer}\"{label}}} {value}").unwrap();
             }
         }
+        self.refusals += u32::from(self.is_down);
         if self.is_down { Err(StatusCode::BAD_GATEWAY) } else { Ok(page) }
     }
 }
@@ -96,7 +98,8 @@ impl Rig {
         for _ in 0..2 {
             // What they counted before anybody read them must not pass for a surge.
             let counts = BTreeMap::from(CUSTOMERS.map(|customer| (customer, [1e6, 0.0, 1e6, 0.0])));
-            let exporter = Exporter { read: Instant::now(), is_troubled: false, is_down: false, counts };
+            let exporter =
+                Exporter { read: Instant::now(), is_troubled: false, is_down: false, refusals: 0, counts };
             let (exporter, listener) =
                 (Arc::new(Mutex::new(exporter)), tokio::net::TcpListener::bind("127.0.0.1:0").await?);
             exporters.push((listener.local_addr()?.to_string(), exporter.clone()));
@@ -218,7 +221,10 @@ async fn an_exporter_or_a_scraper_that_is_down_is_never_calm_and_resolves_no_pag
 
     rig.change(0, |exporter| exporter.is_down = true);
     rig.until_surge_is("reason_code", "source_down").await?;
-    rig.scrapes(0, 15).await?;
+    let refusals = || rig.exporters[0].1.lock().unwrap().refusals;
+    let enough = refusals() + 15;
+    wait_until("it is asked again and again", PATIENCE, async || (refusals() >= enough).then_some(()))
+        .await?;
     assert_eq!(rig.incidents("?state=open").await.unwrap().len(), 2);
 
     rig.change(0, |exporter| (exporter.is_down, exporter.is_troubled) = (false, false));

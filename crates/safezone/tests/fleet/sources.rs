@@ -15,8 +15,17 @@ const SITE: Node = Node::Site(0);
 const RULE: &str = "/v1/rules/r";
 
 async fn start(limit: &str) -> Result<Cluster> {
+    start_with("", limit).await
+}
+
+/// A source that is leaving is retired after `unseen_for`.
+async fn start_for_leavers(limit: &str) -> Result<Cluster> {
+    start_with("unseen_for = '10s'\n", limit).await
+}
+
+async fn start_with(settings: &str, limit: &str) -> Result<Cluster> {
     let config = format!(
-        "window = '8s'\nfields.c.type = 'string'\nrule = [{{ name = 'r', value = 'rate()', {limit} }}]"
+        "{settings}window = '8s'\nfields.c.type = 'string'\nrule = [{{ name = 'r', value = 'rate()', {limit} }}]"
     );
     Cluster::start(Spec::new(BINARY, config, 1)).await
 }
@@ -57,7 +66,7 @@ async fn a_dead_scraper_is_waited_for_through_a_restart_until_it_is_retired() ->
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_scraper_reads_as_often_as_the_window_needs_and_can_retire_itself() -> Result<()> {
-    let cluster = start("above = 50").await?;
+    let cluster = start_for_leavers("above = 50").await?;
     let scraper = scrape(&cluster, &["--every", "5m", "--retire-on-stop"]).await?;
     until(&cluster, RULE, "/status", "FIRING").await?;
     kill_process(Pid::from_child(&scraper), Signal::TERM)?;
@@ -142,7 +151,7 @@ async fn until_both_are_known(cluster: &Cluster) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dead_tail_is_missed_beside_another_of_its_name() -> Result<()> {
-    let cluster = start("above = 1e6").await?;
+    let cluster = start_for_leavers("above = 1e6").await?;
     let tail = |server| tail(&cluster, server, &["--state", "state", "--retire-on-stop"]);
     let (mut dying, leaving) = (tail("one")?, tail("other")?);
     until_both_are_known(&cluster).await?;
@@ -158,7 +167,7 @@ async fn a_dead_tail_is_missed_beside_another_of_its_name() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tail_retires_its_own_entry_and_not_that_of_a_dead_namesake() -> Result<()> {
-    let cluster = start("above = 1e6").await?;
+    let cluster = start_for_leavers("above = 1e6").await?;
     let tail = |server| tail(&cluster, server, &["--state", "state", "--retire-on-stop"]);
     let mut leaving = tail("one")?;
     until_states(&cluster, &["up"]).await?;
@@ -179,10 +188,10 @@ async fn a_tail_retires_its_own_entry_and_not_that_of_a_dead_namesake() -> Resul
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_second_tail_that_is_run_for_a_moment_leaves_no_entry_behind() -> Result<()> {
-    let cluster = start("above = 1e6").await?;
+    let cluster = start_for_leavers("above = 1e6").await?;
     let mut service = tail(&cluster, "one", &["--state", "service"])?;
     until_states(&cluster, &["up"]).await?;
-    let mut trial = tail(&cluster, "one", &["--state", "trial"])?;
+    let mut trial = tail(&cluster, "one", &["--state", "trial", "--retire-on-stop"])?;
     // Long enough for each to be heard several times.
     tokio::time::sleep(Duration::from_secs(4)).await;
     kill_process(Pid::from_child(&trial), Signal::TERM)?;

@@ -1,7 +1,7 @@
 //! From the files' new bytes to batches of whole lines.
 //!
-//! A line may come in parts: a container's runtime logs it in pieces, between which the log may be rotated, and
-//! `copytruncate` may fall in its middle. The parts wait in the saved place, so they hold back no other line.
+//! A container's runtime logs a long line in pieces, between which the log may be rotated. The pieces wait in the saved
+//! place, so they hold back no other line. Half a line is joined to nothing, since its end may have been dropped.
 
 use std::io;
 use std::time::Instant;
@@ -11,6 +11,7 @@ use serde::de::IgnoredAny;
 
 use super::{Chain, LINGER, Link};
 use crate::tail::source::BATCH_BYTES;
+use crate::tail::timeline::Round;
 
 impl Chain {
     /// The batch in flight, if its file is still there.
@@ -20,38 +21,54 @@ impl Chain {
         Ok(sending.next().transpose()?.map(|read| assemble(&self.place.carried, read, &self.format).0))
     }
 
-    /// Chooses a batch from the oldest file that has new lines.
-    pub fn choose(&mut self) -> io::Result<Option<Vec<u8>>> {
-        let (live, place) = (self.live_identity(), &mut self.place);
+    /// Whether there were more lines than have been chosen.
+    pub fn is_behind(&self) -> bool {
+        self.links.iter().any(|link| link.cursor.is_behind)
+    }
+
+    /// The log's next lines.
+    pub fn peek(&mut self) -> io::Result<Vec<u8>> {
+        let Some(Link { cursor, source: Some(source), .. }) = self.links.last_mut() else {
+            return Ok(Vec::new());
+        };
+        source.read_lines(cursor.seen_bytes())
+    }
+
+    /// Chooses a batch from the oldest file that has new lines. It is empty if there are none, or none is due.
+    pub fn choose(&mut self, round: &mut Round) -> io::Result<Vec<u8>> {
+        let (live, place, mut lines, mut has_chosen) =
+            (self.live_identity(), &mut self.place, Vec::new(), false);
         for Link { cursor, source, quiet_since } in &mut self.links {
             // A file's first lines wait for a survey, since it may have been rotated unseen while it seemed empty.
-            while let Some(source) = source.as_mut().filter(|_| !cursor.is_blank()) {
-                let mut read = cursor.choose(source, &place.recent, &self.format)?;
-                if read.is_empty() && Some(source.identity) != live {
-                    if std::mem::take(&mut cursor.is_continued) {
-                        place.unfinished.extend(cursor.choose_rest(source, |_| true)?);
-                        cursor.advance();
-                    } else {
-                        let is_abandoned = quiet_since.is_some_and(|since| since.elapsed() >= LINGER);
-                        read = cursor.choose_rest(source, |rest| is_abandoned || is_whole_json(rest))?;
-                    }
+            let Some(source) = source.as_mut().filter(|_| !cursor.is_blank()) else { continue };
+            if has_chosen {
+                cursor.is_behind |= !source.read_lines(cursor.seen_bytes())?.is_empty();
+            }
+            while !has_chosen {
+                let mut read = cursor.choose(source, &place.recent, round)?;
+                if read.is_empty() && !cursor.is_behind && Some(source.identity) != live {
+                    let is_over =
+                        cursor.is_continued || quiet_since.is_some_and(|since| since.elapsed() >= LINGER);
+                    read = cursor.choose_rest(source, |rest| is_over || is_whole_json(rest))?;
                 }
                 if read.is_empty() {
+                    has_chosen = cursor.is_behind;
+                    quiet_since.get_or_insert_with(Instant::now);
                     break;
                 }
                 source.sync();
                 place.recent.note(&read, &self.format);
                 *quiet_since = None;
-                let (lines, unfinished) = assemble(&place.unfinished, read, &self.format);
+                let unfinished;
+                (lines, unfinished) = assemble(&place.unfinished, read, &self.format);
                 place.carried = std::mem::replace(&mut place.unfinished, unfinished);
-                if !lines.is_empty() {
-                    return Ok(Some(lines));
+                has_chosen = !lines.is_empty();
+                if !has_chosen {
+                    cursor.advance();
                 }
-                cursor.advance();
             }
-            quiet_since.get_or_insert_with(Instant::now);
         }
-        Ok(None)
+        Ok(lines)
     }
 
     pub fn advance(&mut self) {
@@ -67,39 +84,24 @@ fn assemble(unfinished: &[u8], read: Vec<u8>, format: &LogFormat) -> (Vec<u8>, V
     if !read.ends_with(b"\n") {
         return (read, unfinished.to_vec());
     }
-    // A server that writes on at its old offset leaves zeros between a line's halves.
-    let zeros = read.iter().take_while(|&&byte| byte == 0 && !unfinished.is_empty()).count();
-    let read = &read[zeros..];
-    if are_abandoned_pieces(unfinished, read, format) {
+    if are_abandoned_pieces(unfinished, &read, format) {
         // At a batch's end they are joined to nothing, and the site counts them as rejected.
-        let (lines, rest) = gather_records(read);
+        let (lines, rest) = gather_records(&read);
         return ([&lines, unfinished].concat(), rest);
     }
-    let between: &[u8] = if has_lost_its_end(unfinished, read, format) { b"\n" } else { b"" };
-    let (mut lines, mut unfinished) = gather_records(&[unfinished, between, read].concat());
+    let (mut lines, mut unfinished) = gather_records(&[unfinished, &read].concat());
     if unfinished.len() as u64 >= BATCH_BYTES {
         lines.append(&mut unfinished);
     }
     (lines, unfinished)
 }
 
-/// Whether the pieces of a container's line are followed by a record that they would spoil, as after a kill.
+/// Whether the pieces of a container's line are followed by a record that they would spoil, as after a kill. A saved
+/// state may also hold half a line.
 fn are_abandoned_pieces(unfinished: &[u8], read: &[u8], format: &LogFormat) -> bool {
     let next = read.split(|&byte| byte == b'\n').next().unwrap_or_default();
-    unfinished.ends_with(b"\n") && format.is_record(next) && !format.is_record(&[unfinished, next].concat())
-}
-
-/// Whether half a line is followed by a whole one, and not by its own end.
-fn has_lost_its_end(unfinished: &[u8], read: &[u8], format: &LogFormat) -> bool {
-    let is_newline = |byte: &u8| *byte == b'\n';
-    let half = unfinished.rsplit(is_newline).next().unwrap_or_default();
-    let next = read.split(is_newline).next().unwrap_or_default();
-    match half {
-        [] => false,
-        [b'{', ..] => is_whole_json(next),
-        // The end of a line that was split in its first field passes for a record too.
-        _ => format.is_record(next) && !format.is_record(&[half, next].concat()),
-    }
+    let is_spoilt = || format.is_record(next) && !format.is_record(&[unfinished, next].concat());
+    unfinished.last().is_some_and(|&last| last != b'\n' || is_spoilt())
 }
 
 fn is_whole_json(text: &[u8]) -> bool {

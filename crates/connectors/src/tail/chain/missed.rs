@@ -2,16 +2,21 @@
 
 use std::{fs, io};
 
-use super::{Chain, Link, Listing, Place, is_copy, shared_end};
+use super::{Chain, Claims, Link, Listing, Place, is_copy, shared_end};
 use crate::tail::breaks::Doubt;
 use crate::tail::cursor::Cursor;
-use crate::tail::naming::Naming;
 use crate::tail::rotations::Rotation;
 use crate::tail::source::{Fingerprint, HEAD_BYTES, Source};
+use crate::tail::timeline::Loss;
 
 impl Chain {
     /// Follows the files that were the log since it was last looked at: those that were made since, and copy no other.
-    pub(super) fn adopt_missed(&mut self, listing: Listing, doubt: Option<Doubt>) -> io::Result<()> {
+    pub(super) fn adopt_missed(
+        &mut self,
+        listing: Listing,
+        doubt: Option<Doubt>,
+        is_anothers: Claims,
+    ) -> io::Result<()> {
         let mut heads = self.heads(&listing)?;
         let mut may_be_edited = false;
         for (age, link) in self.links.iter().rev().enumerate() {
@@ -19,17 +24,14 @@ impl Chain {
         }
         let log_born = fs::metadata(&self.log).ok().map(|log| log.created().ok());
         let mut missed = Vec::new();
-        // `access.log.443` is another log, unless this one has been rotated to such a name.
-        let out_of_turn = Vec::from_iter(self.place.namings.iter().flat_map(Naming::out_of_turn));
-        let is_odd = |it: &Rotation| it.may_be_port || out_of_turn.contains(&it.path);
-        let takes_odd = listing.rotations.iter().any(|it| is_odd(it) && self.is_followed(&it.source));
         let (older, newer): (Vec<_>, Vec<_>) =
             listing.rotations.into_iter().partition(|it| self.place.was_there(it));
-        for mut rotation in newer.into_iter().filter(|it| takes_odd || !is_odd(it)) {
-            if self.is_followed(&rotation.source) {
+        for mut rotation in newer.into_iter().filter(|it| it.is_declared) {
+            if self.is_followed(&rotation.source) || is_anothers(&rotation.path, &rotation.source, false) {
                 continue;
             }
-            let begins_alike = self.place.is_finished(&rotation) || is_copy(&rotation, &heads);
+            let begins_alike =
+                self.place.is_finished(&rotation.source, &rotation.head) || is_copy(&rotation, &heads);
             if begins_alike && !self.only_begins_alike(&rotation, &older, &missed)? {
                 // A log that was rotated with no more than its banner may yet be written to. A copy that has just been
                 // begun looks the same, but is younger than the log.
@@ -47,12 +49,9 @@ impl Chain {
                     .any(|it| it.source.is_none() && it.cursor.may_be_copied_as(&rotation.head));
             let is_stale = (is_like_a_gone_one || may_be_edited)
                 && !self.place.recent.is_before(&rotation.source.last_lines()?.0, &self.format);
-            if is_stale && is_like_a_gone_one {
-                self.place.finish(&rotation.source)?;
-            } else if is_stale {
-                tracing::warn!(
-                    "a break: a file has been replaced by a rotated one with no later line; skipping that"
-                );
+            if is_stale {
+                // Without times, nothing shows that it is only an edited copy.
+                self.loss = self.loss.max((!self.place.recent.has_times()).then_some(Loss::Lines));
                 self.place.finish(&rotation.source)?;
             } else {
                 let doubt = if may_be_edited || begins_alike || is_like_a_gone_one {
@@ -78,7 +77,7 @@ impl Chain {
     /// Whether a file that begins as a known one does has other lines further on. That takes reading whole files, so it
     /// is asked only if the log has gone unwatched.
     fn only_begins_alike(
-        &self,
+        &mut self,
         rotation: &Rotation,
         older: &[Rotation],
         missed: &[(Cursor, Rotation)],
@@ -96,13 +95,15 @@ impl Chain {
         }
         let Place { recent, ends, .. } = &self.place;
         let (head, end) = (Fingerprint::of(&rotation.head), file.end()?);
-        // Of an archive that has gone only the head is known, so nothing but a later time tells another file from it.
+        if !self.place.is_finished(&rotation.source, &rotation.head) {
+            return Ok(true);
+        } else if recent.has_times() {
+            return Ok(recent.is_before(&file.last_lines()?.0, &self.format));
+        }
+        // Of an archive that has gone only the head is known, so without times this may be a copy of it, or be new.
         let was_compared =
             ends.iter().any(|it| it[0] == head) || older.iter().any(|it| it.head == rotation.head);
-        Ok(!self.place.is_finished(rotation)
-            || match recent.has_times() {
-                true => recent.is_before(&file.last_lines()?.0, &self.format),
-                false => was_compared && !ends.contains(&[head, end]),
-            })
+        self.loss = self.loss.max((!was_compared).then_some(Loss::Lines));
+        Ok(was_compared && !ends.contains(&[head, end]))
     }
 }

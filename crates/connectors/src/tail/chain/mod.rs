@@ -1,8 +1,8 @@
 //! A log and the files that it has been rotated into, each with its cursor.
 //!
 //! A log only grows. A cursor goes on in its own file under whatever name, or else in a copy, which may be compressed.
-//! Another file beside the log is read only if it was the log for a while in which nobody looked.
-//! If the log's cursor goes on nowhere, that is a break.
+//! A rotation is read only if it was the log for a while in which nobody looked. If the log's cursor goes on nowhere,
+//! that is a break. Whatever may have lost a line is noted in `loss`.
 
 mod batches;
 mod missed;
@@ -20,26 +20,37 @@ use safezone_ingest::LogFormat;
 pub use self::place::Place;
 use super::breaks::Doubt;
 use super::cursor::Cursor;
-use super::rotations::Rotation;
+use super::rotations::{Rotated, Rotation};
 use super::source::{Identity, Source};
+use super::timeline::Loss;
 
 /// A server writes to the old file until it is told to reopen, so a rotated file is followed until it has been quiet
 /// for this long, and has been deleted or is no longer among the newest few.
 const LINGER: Duration = Duration::from_secs(60);
-/// A log that is emptied sooner than this after a look loses no more than `copytruncate` itself may drop.
+/// No log is rotated twice within this time.
 const UNWATCHED: Duration = Duration::from_secs(2);
 const NEWEST_FILES: usize = 4;
+/// A log that has been quiet for this long takes little room in the state.
+const OLD: Duration = Duration::from_secs(3600);
+
+/// Says whether any other chain [claims](Chain::claims) a file.
+pub type Claims<'a> = &'a dyn Fn(&Path, &Source, bool) -> bool;
 
 pub struct Chain {
-    log: PathBuf,
+    pub log: PathBuf,
     format: LogFormat,
+    rotated: Rotated,
     /// Its cursors are in `links`.
     place: Place,
     links: Vec<Link>,
-    /// Further directories in which to look for a file that has gone.
-    pub old_dirs: Vec<PathBuf>,
     /// When the cursors were last matched with the files.
     surveyed: Option<Instant>,
+    /// The log's identity, length and time then, and since when it has had those.
+    stamp: (Option<(Identity, u64, SystemTime)>, Instant),
+    /// The log's time before the last survey.
+    pub written_before: SystemTime,
+    /// Whether some lines may never be sent.
+    pub loss: Option<Loss>,
 }
 
 struct Link {
@@ -58,30 +69,33 @@ struct Listing {
 }
 
 impl Chain {
-    pub fn new(log: &Path, format: LogFormat, mut place: Place) -> Self {
-        let link = |cursor| Link::new(cursor, None);
-        let links = std::mem::take(&mut place.cursors).into_iter().map(link).collect();
-        Self { log: log.into(), format, place, links, old_dirs: Vec::new(), surveyed: None }
+    pub fn new(log: PathBuf, format: LogFormat, rotated: Rotated, mut place: Place) -> Self {
+        let links = std::mem::take(&mut place.cursors).into_iter().map(|it| Link::new(it, None)).collect();
+        let (stamp, written_before) = ((None, Instant::now()), place.looked);
+        Self { log, format, rotated, place, links, surveyed: None, stamp, written_before, loss: None }
     }
 
     pub fn place(&self) -> Place {
         Place { cursors: self.links.iter().map(|link| link.cursor.clone()).collect(), ..self.place.clone() }
     }
 
-    /// Lines that were written since then may never be sent.
-    pub fn note_loss(&mut self, since: SystemTime) {
-        self.place.lost_since = Some(self.place.lost_since.map_or(since, |known| known.min(since)));
-    }
-
-    pub fn forget_loss(&mut self) {
-        self.place.lost_since = None;
-    }
-
     /// Matches the cursors with the files that are there now.
-    pub fn survey(&mut self) -> io::Result<()> {
+    pub fn survey(&mut self, is_anothers: Claims) -> io::Result<()> {
+        self.written_before = self.place.looked;
+        let stamp =
+            fs::metadata(&self.log).and_then(|it| Ok((Identity::of(&it), it.len(), it.modified()?))).ok();
+        if stamp != self.stamp.0 || self.is_unwatched() || self.is_behind() {
+            self.stamp = (stamp, Instant::now());
+        } else if self.stamp.1.elapsed() >= UNWATCHED {
+            // Most of the files that a pattern matches are old, and cost only this much.
+            self.surveyed = Some(Instant::now());
+            return Ok(());
+        }
         loop {
             let live = Source::open(&self.log)?;
             let identity = live.as_ref().map(|live| live.identity);
+            let is_own = self.links.iter().any(|it| Some(it.cursor.identity) == identity);
+            let live = live.filter(|live| is_own || !self.yields(live, is_anothers));
             let looked = live.as_ref().map(|live| live.metadata()?.modified()).transpose()?;
             let read_head = || live.as_ref().map_or(Ok(Vec::new()), Source::head);
             let earlier_head = read_head()?;
@@ -101,7 +115,7 @@ impl Chain {
                 {
                     continue;
                 }
-                self.follow(Listing { live, live_head, rotations })?;
+                self.follow(Listing { live, live_head, rotations }, is_anothers)?;
                 self.place.target = search::target_of(&self.log).or(self.place.target.take());
             }
             self.surveyed = Some(Instant::now());
@@ -122,38 +136,31 @@ impl Chain {
         Ok(has_noticed)
     }
 
-    fn follow(&mut self, mut listing: Listing) -> io::Result<()> {
+    fn follow(&mut self, mut listing: Listing, is_anothers: Claims) -> io::Result<()> {
         // A log that was emptied in place has begun again, long after its birth.
         let was_log =
             |it: &&mut Rotation| self.links.iter().any(|link| link.cursor.identity == it.source.identity);
         listing.rotations.iter_mut().filter(was_log).for_each(|it| it.made = it.modified);
-        if self.has_lost_a_file(&listing) {
-            tracing::warn!(
-                "the log has been replaced or rotated unseen, and any lines that it had then are lost"
-            );
-            self.note_loss(self.place.looked);
-        }
+        let loss = if self.is_unwatched() || self.is_behind() { Loss::Lines } else { Loss::Moment };
+        let has_lost_a_file = self.has_lost_a_file(&listing)?;
         self.find_own_files(&mut listing)?;
         self.find_copies(&mut listing)?;
-        let has_lost_lines = self.has_lost_lines();
         let doubt = self.doubt_after_log(&listing)?;
         let live = listing.live.take().filter(|live| !self.is_followed(live));
+        let has_lost_lines = self.has_lost_lines(&listing, live.is_some());
         let live = live.map(|live| self.link_for_new_log(live, doubt, &listing.live_head)).transpose()?;
         let is_edited = self.place.recent.is_repeated_at_start_of(&listing.live_head, &self.format);
-        self.adopt_missed(listing, doubt)?;
+        self.adopt_missed(listing, doubt, is_anothers)?;
         let is_unbroken = live.as_ref().is_some_and(|live| live.cursor.doubt.is_none());
-        if has_lost_lines && !is_unbroken && !is_edited {
-            self.note_loss(self.place.looked);
-            self.place.unfinished.clear();
+        if has_lost_a_file || has_lost_lines && !is_unbroken && !is_edited {
+            tracing::warn!(
+                log = %self.log.display(),
+                "lines may be lost, since the log may have gone unseen to a file that is not among its rotations; \
+                 give --rotated if they have other names or places"
+            );
+            self.loss = self.loss.max(Some(loss));
         }
-        for Link { cursor, .. } in self.links.extract_if(.., |link| link.source.is_none()) {
-            if !cursor.is_blank() && !is_unbroken {
-                tracing::warn!(
-                    read_bytes = cursor.seen_bytes(),
-                    "a file is gone, with any lines after those"
-                );
-            }
-        }
+        self.links.retain(|link| link.source.is_some());
         if live.is_some() && !is_unbroken && matches!(doubt, Some(Doubt::AfterBreak(_))) {
             tracing::warn!(
                 "a break: the log was cut, edited or replaced, and no rotated file continues it; reading it from its \
@@ -164,33 +171,51 @@ impl Chain {
         Ok(())
     }
 
-    /// Whether a file that was found nowhere may have had unread lines. The log may have, if it has gone unwatched.
-    fn has_lost_lines(&self) -> bool {
-        let is_gone = |link: &&Link| link.source.is_none() && !link.cursor.is_blank();
-        self.is_unwatched() && self.links.last().filter(is_gone).is_some()
-            || self.links.iter().filter(is_gone).any(|link| link.cursor.is_behind)
+    /// Whether a file that was found nowhere may have had unread lines, as the log always may. And if the log has gone unseen
+    /// to a place that is not declared, so may its successors.
+    fn has_lost_lines(&self, listing: &Listing, has_successor: bool) -> bool {
+        let is_gone = |link: &Link| link.source.is_none() && !link.cursor.is_blank();
+        let is_declared = |Link { cursor, .. }: &Link| {
+            let mut declared = listing.rotations.iter().filter(|it| it.is_declared);
+            declared.any(|it| it.source.identity == cursor.identity || cursor.may_be_copied_as(&it.head))
+        };
+        let is_astray =
+            |log: &Link| has_successor && self.is_unwatched() && !log.cursor.is_blank() && !is_declared(log);
+        self.links.last().is_some_and(|log| is_gone(log) || is_astray(log))
+            || self.links.iter().any(|link| is_gone(link) && link.cursor.is_behind)
     }
 
-    /// Whether a log that was last seen empty may have been rotated since, to a file that is not known for its rotation.
-    fn has_lost_a_file(&self, listing: &Listing) -> bool {
-        let Some(log) = self.links.last().filter(|log| log.cursor.is_blank() && self.is_unwatched()) else {
-            return false;
+    /// Whether a log that was last seen empty may have been rotated since, to a file that is lost or is not among its rotations.
+    /// New lines in it prove nothing. An older rotation does, since it shows where they go, and is deleted first.
+    fn has_lost_a_file(&self, listing: &Listing) -> io::Result<bool> {
+        let Some(Link { cursor, .. }) = self.links.last().filter(|log| log.cursor.is_blank()) else {
+            return Ok(false);
         };
-        let is_same = listing.live.as_ref().is_some_and(|live| live.identity == log.cursor.identity);
         let is_known = |it: &Rotation| {
-            self.links
-                .iter()
-                .any(|link| link.cursor.is_telling() && link.cursor.may_be_in(&it.source, &it.head))
+            let mut cursors = self.links.iter().map(|link| &link.cursor);
+            cursors.any(|cursor| cursor.is_telling() && cursor.may_be_in(&it.source, &it.head))
         };
-        let is_found = listing.rotations.iter().any(|it| it.modified >= self.place.looked && !is_known(it));
-        let modified = listing.live.as_ref().and_then(|live| live.metadata().ok()?.modified().ok());
-        let was_emptied = is_same && listing.live_head.is_empty() && modified > Some(self.place.looked);
-        !is_found
-            && (!is_same && log.source.is_none()
-                || was_emptied
-                || self.made_while_unknown().any(|(path, _)| {
-                    listing.rotations.iter().all(|it| it.path.file_name() != path.file_name())
-                }))
+        let mut declared = listing.rotations.iter().filter(|it| it.is_declared);
+        let is_found = declared.clone().any(|it| it.modified >= self.place.looked && !is_known(it));
+        let same = listing.live.as_ref().filter(|live| live.identity == cursor.identity);
+        let modified = same.map(|live| live.metadata()?.modified()).transpose()?;
+        let is_emptied = listing.live_head.is_empty() && modified > Some(self.place.looked);
+        if !is_found && (is_emptied || same.is_none() && self.is_unwatched()) {
+            return Ok(true);
+        } else if !self.is_unwatched() || declared.any(|it| it.source.identity == cursor.identity) {
+            return Ok(false);
+        }
+        let is_older = |path: &PathBuf| {
+            fs::metadata(path).and_then(|it| it.modified()).is_ok_and(|it| it <= self.place.looked)
+        };
+        let may_be_rotated = is_found || !listing.live_head.is_empty() && self.rotated.patterns.is_empty();
+        Ok(may_be_rotated && !self.rotated.names(&self.paths())?.keys().any(is_older))
+    }
+
+    /// As if the process had been stopped for a while.
+    #[cfg(test)]
+    pub fn look_away(&mut self) {
+        self.surveyed = None;
     }
 
     fn is_unwatched(&self) -> bool {
@@ -247,7 +272,8 @@ impl Chain {
             if cursor.is_blank() || self.is_followed(&copy) || !cursor.is_held_by(&mut copy)? {
                 continue;
             }
-            let is_anothers = self.place.is_finished(rotation) || is_copy(rotation, &self.heads(listing)?);
+            let is_anothers = self.place.is_finished(&rotation.source, &rotation.head)
+                || is_copy(rotation, &self.heads(listing)?);
             let is_own = !is_anothers
                 || rotation.modified >= self.place.looked && cursor.head_len() == rotation.head.len();
             if is_own && fullest.as_ref().map_or(Ok(true), |(_, known)| goes_further(&copy, known))? {
@@ -308,11 +334,20 @@ impl Chain {
                 .any(|it| modified(it) >= Some(self.place.looked))
     }
 
+    /// Whether it follows no file.
+    pub fn is_empty(&self) -> bool {
+        self.links.is_empty()
+    }
+
     pub fn retire_quiet_files(&mut self) -> io::Result<()> {
+        if self.place.looked.elapsed().is_ok_and(|quiet| quiet >= OLD) {
+            self.place.recent.forget_lines();
+        }
         let (count, live) = (self.links.len(), self.live_identity());
         for index in (0..count).rev() {
-            if let Link { source: Some(source), quiet_since: Some(since), .. } = &self.links[index]
+            if let Link { cursor, source: Some(source), quiet_since: Some(since) } = &self.links[index]
                 && since.elapsed() >= LINGER
+                && !cursor.is_behind
                 && Some(source.identity) != live
                 && (index + NEWEST_FILES < count || source.metadata()?.nlink() == 0)
             {

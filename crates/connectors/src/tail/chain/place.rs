@@ -2,18 +2,15 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use safezone_ingest::LogFormat;
 use serde::{Deserialize, Serialize};
 
-use super::search;
+use super::{Chain, Link, search};
 use crate::tail::breaks::Recent;
 use crate::tail::cursor::Cursor;
-use crate::tail::naming::Naming;
 use crate::tail::rotations::{self, Rotation};
-use crate::tail::source::{Fingerprint, Source};
+use crate::tail::source::{Fingerprint, Identity, Source};
 
 const MAX_FINISHED: usize = 512;
 const MAX_ENDS: usize = 64;
@@ -34,60 +31,35 @@ pub struct Place {
     pub(super) ends: VecDeque<[Fingerprint; 2]>,
     #[serde(default)]
     pub(super) recent: Recent,
-    /// The unusual names under which the log has been found rotated.
-    #[serde(default)]
-    pub(super) namings: VecDeque<Naming>,
     /// The file that the log's path last led to.
     #[serde(default)]
-    pub(super) target: Option<String>,
+    pub target: Option<String>,
+    /// The file that it led to and that was another log's, with its first kilobyte.
+    #[serde(default)]
+    pub(super) yielded: Option<(Identity, Fingerprint)>,
     /// What has been read of lines whose ends have not come yet.
     #[serde(default)]
     pub(super) unfinished: Vec<u8>,
     /// What was unfinished before the last batch was chosen.
     #[serde(default)]
     pub(super) carried: Vec<u8>,
-    /// Lines that were written since then may be gone, and the site has not been told.
-    #[serde(default)]
-    pub lost_since: Option<SystemTime>,
 }
 
 impl Place {
-    /// After what the log holds, or with `from_start` before it.
-    pub fn first(log: &Path, from_start: bool, format: &LogFormat) -> io::Result<Self> {
-        let looked = SystemTime::UNIX_EPOCH;
-        let (cursors, finished, ends, recent, namings, unfinished, carried, lost_since) = Default::default();
-        let target = search::target_of(log);
-        let mut place = Self {
-            looked,
+    /// Before any file that has been made since `looked`.
+    pub fn new(looked: SystemTime) -> Self {
+        let (cursors, finished, ends, recent, target, yielded, unfinished, carried) = Default::default();
+        Self {
+            looked: looked - FILE_TIME_LAG,
             cursors,
             finished,
             ends,
             recent,
-            namings,
             target,
+            yielded,
             unfinished,
             carried,
-            lost_since,
-        };
-        let mut rotations = rotations::list(log, looked)?;
-        rotations.sort_by_key(|rotation| rotation.modified);
-        for rotation in rotations {
-            place.looked = rotation.modified;
-            place.finished.extend(rotation.source.identity.fingerprint());
-            place.finish(&rotation.source)?;
         }
-        if let Some(mut live) = Source::open(log)? {
-            place.looked = live.metadata()?.modified()?;
-            if from_start {
-                place.cursors.push(Cursor::new(&live, &[], None));
-            } else {
-                place.cursors.push(Cursor::at_end(&mut live)?);
-                place.recent.note(&live.last_lines()?.0, format);
-            }
-        } else {
-            place.looked = place.looked.max(SystemTime::now() - FILE_TIME_LAG);
-        }
-        Ok(place)
     }
 
     pub(super) fn finish(&mut self, file: &Source) -> io::Result<()> {
@@ -107,10 +79,32 @@ impl Place {
     }
 
     /// A saved state may also know a file by its first line.
-    pub(super) fn is_finished(&self, Rotation { source, head, .. }: &Rotation) -> bool {
+    pub(super) fn is_finished(&self, source: &Source, head: &[u8]) -> bool {
         [Some(Fingerprint::of(head)), source.identity.fingerprint(), Fingerprint::of_first_line(head)]
             .iter()
             .flatten()
             .any(|fingerprint| self.finished.contains(fingerprint))
+    }
+}
+
+impl Chain {
+    /// Passes over the rotations that are there now, and unless `from_start` over what the log holds.
+    pub fn begin(&mut self, from_start: bool) -> io::Result<()> {
+        for rotation in rotations::list(|| self.rotated.names(&self.paths()), SystemTime::UNIX_EPOCH)? {
+            self.place.finished.extend(rotation.source.identity.fingerprint());
+            self.place.finish(&rotation.source)?;
+        }
+        self.place.target = search::target_of(&self.log);
+        if let Some(mut live) = Source::open(&self.log)? {
+            self.place.looked = live.metadata()?.modified()?;
+            let cursor =
+                if from_start { Cursor::new(&live, &live.head()?, None) } else { Cursor::at_end(&mut live)? };
+            if !from_start {
+                self.place.recent.note(&live.last_lines()?.0, &self.format);
+            }
+            self.links.push(Link::new(cursor, Some(live)));
+            self.surveyed = Some(Instant::now());
+        }
+        Ok(())
     }
 }

@@ -58,11 +58,11 @@ fn a_listing_has_every_file_although_a_rotation_shifts_them_meanwhile() {
     bench.write("log.2", "a\n");
     let mut shifts = [("log.2", "log.3"), ("log.1", "log.2")].into_iter();
     let read_names = || {
-        let names = rotations::names(&bench.path("log"));
+        let names = rotations::Rotated::default().names(&[bench.path("log")]);
         shifts.next().inspect(|(from, to)| bench.rename(from, to));
         names
     };
-    let listed = rotations::list_by(read_names, SystemTime::UNIX_EPOCH).unwrap();
+    let listed = rotations::list(read_names, SystemTime::UNIX_EPOCH).unwrap();
     let mut texts = Vec::from_iter(listed.iter().map(|it| it.source.head().unwrap()));
     texts.sort();
     assert_eq!(texts, [b"a\n", b"b\n"]);
@@ -203,8 +203,7 @@ fn several_copytruncates_during_a_stop_lose_no_line_of_a_server_that_writes_on_a
 }
 
 #[test]
-#[should_panic(expected = "the file is skipped")]
-fn a_file_without_times_is_read_although_a_deleted_archive_began_with_the_same_4_kib() {
+fn a_file_without_times_that_may_be_a_copy_of_a_deleted_archive_is_a_hole() {
     let mut bench = Bench::new();
     bench.write("log.3", "probe\n".repeat(1_000) + "old\n");
     bench.compress("log.3", "log.3.gz");
@@ -216,7 +215,6 @@ fn a_file_without_times_is_read_although_a_deleted_archive_began_with_the_same_4
     bench.rename("log", "log.2");
     bench.write("log.1", "probe\n".repeat(1_000) + "missed\n");
     bench.write("log", "b\n");
-    let counted = bench.drain(&mut bench.start());
-    assert!(counted.starts_with("a b"));
-    assert!(counted.contains("missed"), "the file is skipped");
+    let mut follower = bench.start();
+    assert_eq!((&*bench.drain(&mut follower), follower.has_lost()), ("a b", true));
 }

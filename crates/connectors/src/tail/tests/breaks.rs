@@ -179,11 +179,11 @@ fn a_batch_in_flight_goes_again_as_it_was_although_an_edit_deletes_and_rewrites_
     bench.assert_counts(&mut follower, 0..210);
 }
 
+/// The other side of the bias in `a_log_without_times_is_sent_from_its_start_after_a_break_so_that_no_new_line_is_lost`.
 #[test]
-#[should_panic(expected = "lines are sent again")]
-fn an_edited_log_without_times_is_not_sent_again() {
+fn an_edited_log_without_times_is_sent_again() {
     let [old, edited] = ["-", "-f1"].map(|between| numbered(0..800).replace(',', between));
-    assert_eq!(count_after(&old, |bench| bench.rewrite("log", &edited)), 800, "lines are sent again");
+    assert_eq!(count_after(&old, |bench| bench.rewrite("log", &edited)), 1600);
 }
 
 #[test]

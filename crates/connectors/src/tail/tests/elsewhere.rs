@@ -21,10 +21,10 @@ impl Bench {
 }
 
 #[test]
-fn two_rotations_during_a_stop_lose_nothing_wherever_logrotate_puts_them() {
-    for name in
-        ["old/log.N", "log.N.txt", "log_2027010N", "log.N.xz", "log.N.zst", "log.N.bz2", "old/log-N.txt.gz"]
-    {
+fn two_rotations_during_a_stop_lose_nothing_if_they_are_declared_and_are_a_hole_if_not() {
+    let usual = ["log.N", "log_2027010N", "log.N.xz", "log.N.zst", "log.N.bz2"];
+    let names = usual.into_iter().chain(["old/log.N", "log.N.txt", "old/log-N.txt.gz"]);
+    for (name, is_declared) in names.flat_map(|name| [(name, false), (name, true)]) {
         let (mut bench, _) = Bench::having_sent(numbered(0..100));
         for turn in 1..3 {
             bench.write("log", numbered(100 * turn..100 * turn + 100));
@@ -32,26 +32,32 @@ fn two_rotations_during_a_stop_lose_nothing_wherever_logrotate_puts_them() {
         }
         bench.write("log", numbered(300..400));
         bench.write("log-api.2", "another log\n");
-        let mut follower = bench.start();
-        bench.assert_counts(&mut follower, 0..400);
-        assert_eq!(follower.lost_since(), None, "{name}");
+        if is_declared {
+            bench.add_flag("--rotated", &format!("@{}", name.replace('N', "?")));
+        }
+        let (mut follower, is_found) = (bench.start(), is_declared || usual.contains(&name));
+        let expected = numbered(0..if is_found { 300 } else { 200 }) + &numbered(300..400);
+        assert!(bench.drain(&mut follower).split(' ').eq(expected.lines()), "{name}");
+        assert_eq!(follower.has_lost(), !is_found, "{name}");
     }
 }
 
 #[test]
-fn a_distant_directory_is_known_from_one_rotation_that_was_seen_or_from_the_flag() {
-    for is_seen in [true, false] {
+fn a_distant_directory_is_known_from_the_flag_alone() {
+    for is_given in [true, false] {
         let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
-        if is_seen {
-            bench.rotate_to("a/b/log.1");
-        }
+        bench.rotate_to("a/b/log.1");
         bench.write("log", numbered(100..200));
         bench.drain(&mut follower);
+        assert!(!follower.has_lost(), "a rotation that it sees needs no flag");
         bench.write("log", numbered(200..300));
         bench.rotate_to("a/b/log.2.gz");
+        if is_given {
+            bench.add_flag("--olddir", "@a/b");
+        }
         let mut follower = bench.start();
-        follower.search_in((!is_seen).then(|| bench.path("a/b")).as_slice());
-        bench.assert_counts(&mut follower, 0..300);
+        bench.assert_counts(&mut follower, 0..if is_given { 300 } else { 200 });
+        assert_eq!(follower.has_lost(), !is_given);
     }
 }
 
@@ -90,7 +96,6 @@ fn a_link_that_moves_on_takes_no_neighbours_log_along() {
 }
 
 #[test]
-#[should_panic(expected = "the site is not told")]
 fn a_link_that_moves_on_by_several_files_during_a_stop_is_a_loss() {
     let mut bench = Bench::new();
     link_to(&bench, "a.09.log", String::new());
@@ -100,10 +105,7 @@ fn a_link_that_moves_on_by_several_files_during_a_stop_is_a_loss() {
     link_to(&bench, "a.10.log", "skipped\n".into());
     link_to(&bench, "a.11.log", numbered(200..300));
     let mut follower = bench.start();
-    assert!(
-        bench.drain(&mut follower).contains("skipped") || follower.lost_since().is_some(),
-        "the site is not told"
-    );
+    assert!(bench.drain(&mut follower).contains("skipped") || follower.has_lost(), "the site is not told");
 }
 
 #[test]
@@ -113,10 +115,10 @@ fn a_log_that_is_deleted_during_a_stop_is_a_loss_until_the_site_has_been_told() 
     bench.write("log", numbered(200..300));
     bench.drain(&mut bench.start());
     let mut follower = bench.start();
-    assert!(follower.lost_since().is_some());
-    follower.forget_loss();
-    bench.drain(&mut follower);
-    assert_eq!(bench.start().lost_since(), None);
+    assert!(follower.has_lost());
+    follower.state.timeline.acknowledge(follower.notice());
+    follower.close().unwrap();
+    assert!(!bench.start().has_lost());
 }
 
 #[test]
@@ -134,10 +136,9 @@ fn a_file_that_only_begins_as_another_does_is_no_copy() {
 #[test]
 fn another_log_is_not_sent_after_both_are_rotated_with_their_extension() {
     for other in ["admin", "access.8080", "access.7"] {
-        let (mut bench, log) = (Bench::new(), |name| format!("{name}.log"));
+        let (mut bench, log) = (Bench::given("@access.log"), |name| format!("{name}.log"));
         bench.write(&log(other), "other\n");
-        let (path, state) = (bench.path("access.log"), bench.path("state"));
-        let mut follower = super::Follower::open(&path, &super::format(), &state, false).unwrap();
+        let mut follower = bench.start();
         for turn in 0..3 {
             bench.write("access.log", numbered(100 * turn..100 * turn + 100));
             bench.write(&log(other), format!("other-{turn}\n"));
@@ -151,42 +152,27 @@ fn another_log_is_not_sent_after_both_are_rotated_with_their_extension() {
 
 #[test]
 fn a_log_that_was_empty_at_a_stop_is_found_in_its_olddir_or_is_a_loss() {
-    for (name, is_found) in [("old/log.1.gz", true), ("a/b/log.1.gz", true), ("c/d/log.1.gz", false)] {
+    for (name, is_found) in [("old/log.1.gz", false), ("a/b/log.1.gz", true), ("c/d/log.1.gz", false)] {
         let (mut bench, _) = Bench::having_sent("");
+        bench.write_old("a/b/log.9");
         bench.write("log", numbered(0..100));
         bench.rotate_to(name);
         bench.write("log", numbered(100..200));
+        bench.add_flag("--olddir", "@a/b");
         let mut follower = bench.start();
-        follower.search_in(&[bench.path("a/b")]);
         bench.assert_counts(&mut follower, if is_found { 0..200 } else { 100..200 });
-        assert_eq!(follower.lost_since().is_none(), is_found, "{name}");
+        assert_eq!(follower.has_lost(), !is_found, "{name}");
     }
 }
 
 #[test]
-fn a_name_is_learned_from_a_rotation_that_is_compressed_at_once() {
-    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
-    bench.rename("log", "log.1.txt");
-    bench.compress("log.1.txt", "log.1.txt.gz");
-    bench.write("log", "");
-    bench.drain(&mut follower);
-    fs::remove_file(bench.path("log.1.txt.gz")).unwrap();
-    bench.write("log", numbered(100..200));
-    bench.rotate_to("log.1.txt.gz");
-    bench.assert_counts(&mut bench.start(), 0..200);
-}
-
-#[test]
-fn a_number_before_an_extension_is_a_rotations_just_if_rotations_have_counted_up_to_it() {
-    for turns in [2, 101] {
-        let (mut bench, _) = Bench::having_sent(numbered(0..100));
-        for turn in 1..=turns {
-            bench.rotate_to(&format!("log.{turn}.txt"));
-            bench.write("log", numbered(99 + turn..100 + turn));
-        }
-        bench.write(&format!("log.{}.txt", turns + 5), "another log\n");
-        bench.assert_counts(&mut bench.start(), 0..100 + turns);
-    }
+fn the_usual_names_of_rotations_are_a_fixed_list() {
+    let is_usual = |name: &str| crate::tail::rotations::is_usual(name.as_ref(), "a.log".as_ref());
+    let rotations = "a.log.1 a.log.79.gz a.log.gz a.log-20270104 a.log_2027-01-04.xz a.log.1799539200 \
+        a.log.20270104-185008 a-20270104.log a.2027-01-04T18-50-08.000.log.gz";
+    let others = "a.log a.log.443 a.log.443.1 a.log.8080-20270104 a.2.log a.8080.log a.log.bak a.log1 a-api.log.1 ab.log.1";
+    assert_eq!(rotations.split(' ').find(|name| !is_usual(name)), None);
+    assert_eq!(others.split(' ').find(|name| is_usual(name)), None);
 }
 
 #[test]
@@ -195,7 +181,7 @@ fn another_log_that_is_begun_beside_an_empty_one_is_no_loss() {
     bench.write("log.8080.txt", "other\n");
     bench.write("log_api.1", "other\n");
     let mut follower = bench.start();
-    assert_eq!((bench.drain(&mut follower), follower.lost_since()), (String::new(), None));
+    assert_eq!((bench.drain(&mut follower), follower.has_lost()), (String::new(), false));
 }
 
 #[test]
@@ -214,15 +200,28 @@ fn archives_and_backups_in_a_directory_are_not_sent_while_the_log_is_missing_or_
 }
 
 #[test]
-#[should_panic(expected = "103 lines of 102")]
 fn another_log_with_the_name_of_the_next_rotation_is_not_sent() {
-    let (mut bench, _) = Bench::having_sent(numbered(0..100));
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
     for turn in 1..=2 {
         bench.rotate_to(&format!("log.{turn}.txt"));
         bench.write("log", numbered(99 + turn..100 + turn));
+        bench.drain(&mut follower);
     }
     bench.write("log.3.txt", "another\n");
     bench.assert_counts(&mut bench.start(), 0..102);
+}
+
+#[test]
+fn new_lines_in_a_log_that_was_empty_are_no_hole_if_its_rotations_would_be_found() {
+    for (words, rotation) in [("@log --rotated none", "other"), ("@log", "log.1")] {
+        let mut bench = Bench::given(words);
+        bench.write_old(rotation);
+        bench.write("log", "");
+        bench.drain(&mut bench.start());
+        bench.write("log", "a\n");
+        let mut follower = bench.start();
+        assert_eq!((&*bench.drain(&mut follower), follower.has_lost()), ("a", false));
+    }
 }
 
 /// Whether it is a loss if a log that was empty at a stop is copied far away and emptied, and then gets these lines.
@@ -237,7 +236,7 @@ fn is_loss_after_a_distant_copytruncate(later_lines: &str) -> bool {
     fs::File::open(bench.path("log")).unwrap().set_modified(later).unwrap();
     let mut follower = bench.start();
     bench.drain(&mut follower);
-    follower.lost_since().is_some()
+    follower.has_lost()
 }
 
 #[test]
@@ -246,7 +245,6 @@ fn an_empty_log_that_has_been_emptied_again_during_a_stop_is_a_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the lines are lost in silence")]
 fn an_empty_log_that_has_been_emptied_and_written_to_during_a_stop_is_a_loss() {
     assert!(is_loss_after_a_distant_copytruncate(&numbered(100..200)), "the lines are lost in silence");
 }
@@ -260,9 +258,9 @@ fn an_empty_log_that_was_emptied_again_while_it_was_watched_is_no_loss_after_a_r
     fs::File::open(bench.path("log")).unwrap().set_modified(later).unwrap();
     bench.drain(&mut follower);
     // A stall of this test would pass for a stop.
-    follower.forget_loss();
-    follower.save().unwrap();
+    follower.state.timeline.lost_since_ms = None;
+    follower.close().unwrap();
     let mut follower = bench.start();
     bench.drain(&mut follower);
-    assert_eq!(follower.lost_since(), None);
+    assert!(!follower.has_lost());
 }

@@ -2,10 +2,13 @@
 
 mod beside;
 mod breaks;
+mod dates;
 mod elsewhere;
 mod parts;
+mod patterns;
 mod random;
 mod released;
+mod rotators;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -19,6 +22,7 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use safezone_ingest::LogFormat;
 
+use super::TailArgs;
 use super::follower::Follower;
 use super::source::HEAD_BYTES;
 
@@ -26,6 +30,22 @@ use super::source::HEAD_BYTES;
 struct Bench {
     dir: tempfile::TempDir,
     taken: BTreeMap<u32, Vec<u8>>,
+    /// What `tail` is given: the log, and further flags. `@` stands for the log's directory.
+    words: Vec<String>,
+}
+
+#[derive(clap::Parser)]
+#[command(args_override_self = true)]
+struct Command {
+    #[command(flatten)]
+    args: TailArgs,
+}
+
+impl Follower {
+    /// Whether it has a loss to tell its site of.
+    fn has_lost(&self) -> bool {
+        self.state.timeline.lost_since_ms.is_some()
+    }
 }
 
 impl Bench {
@@ -33,7 +53,15 @@ impl Bench {
         // A `tail` searches the directories beside its log's, so those must not be other tests'.
         let dir = tempfile::tempdir().unwrap();
         fs::create_dir(dir.path().join("logs")).unwrap();
-        Self { dir, taken: BTreeMap::new() }
+        Self { dir, taken: BTreeMap::new(), words: vec!["@log".into()] }
+    }
+
+    fn given(words: &str) -> Self {
+        Self { words: words.split(' ').map(String::from).collect(), ..Self::new() }
+    }
+
+    fn add_flag(&mut self, flag: &str, value: &str) {
+        self.words.extend([flag, value].map(String::from));
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -43,6 +71,16 @@ impl Bench {
     fn write(&self, name: &str, text: impl AsRef<[u8]>) {
         let mut file = File::options().create(true).append(true).open(self.path(name)).unwrap();
         file.write_all(text.as_ref()).unwrap();
+    }
+
+    /// Leaves a file that was last written to long ago.
+    fn write_old(&self, name: &str) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        self.write(name, "old\n");
+        File::open(self.path(name))
+            .unwrap()
+            .set_modified(SystemTime::now() - Duration::from_secs(500))
+            .unwrap();
     }
 
     fn rename(&self, from: &str, to: &str) {
@@ -60,7 +98,16 @@ impl Bench {
     }
 
     fn start(&self) -> Follower {
-        Follower::open(&self.path("log"), &format(), &self.path("state"), false).unwrap()
+        self.start_with(&[]).unwrap()
+    }
+
+    fn start_with(&self, more: &[&str]) -> anyhow::Result<Follower> {
+        let (format, dir) = (format(), self.path("").display().to_string());
+        let usual = ["tail", "--url", "unused", "--state", "@state", "--log-format", format.as_str()];
+        let words =
+            usual.into_iter().chain(self.words.iter().map(String::as_str)).chain(more.iter().copied());
+        let Command { args } = clap::Parser::parse_from(words.map(|word| word.replace('@', &dir)));
+        Follower::open(&args)
     }
 
     fn send_one(&mut self, follower: &mut Follower) -> bool {
@@ -74,7 +121,7 @@ impl Bench {
     /// Sends all there is, and gives every line that has been counted.
     fn drain(&mut self, follower: &mut Follower) -> String {
         while self.send_one(follower) {
-            follower.advance();
+            follower.advance(true);
         }
         let mut lines: Vec<_> =
             self.taken.values().flat_map(|t| str::from_utf8(t).unwrap().lines()).collect();
@@ -111,14 +158,14 @@ fn two_servers_that_were_cloned_with_the_state_share_only_the_batch_that_was_in_
     bench.write("log", "b\n");
     let in_flight = follower.next().unwrap().unwrap();
     bench.copy("state", "cloned");
-    let keys = ["state", "cloned"].map(|state| {
-        let mut follower = Follower::open(&bench.path("log"), &format(), &bench.path(state), false).unwrap();
+    let keys = ["@state", "@cloned"].map(|state| {
+        let mut follower = bench.start_with(&["--state", state]).unwrap();
         let again = follower.next().unwrap().unwrap();
         assert_eq!((again.stream, again.number), (in_flight.stream, in_flight.number));
-        follower.advance();
+        follower.advance(true);
         bench.write("log", "c\n");
         let new = follower.next().unwrap().unwrap();
-        let mut restarted = Follower::open(&bench.path("log"), &format(), &bench.path(state), false).unwrap();
+        let mut restarted = bench.start_with(&["--state", state]).unwrap();
         let again = restarted.next().unwrap().unwrap();
         assert_eq!((again.stream, again.number), (new.stream, new.number));
         (new.stream, new.number)
@@ -268,7 +315,7 @@ fn after_copytruncate_the_fullest_copy_is_read_and_a_short_one_is_not() {
 
 #[test]
 fn copytruncate_at_any_moment_of_a_survey_doubles_nothing() {
-    let mut bench = Bench::new();
+    let mut bench = Bench::given("@log --rotated @log.*");
     let mut follower = bench.start();
     let log = bench.path("log");
     let rotator = std::thread::spawn(move || {

@@ -1,6 +1,6 @@
 //! Lines that come in parts.
 
-use super::{Bench, numbered};
+use super::Bench;
 
 #[test]
 fn a_containers_unfinished_line_holds_back_no_other_and_is_joined_after_a_rotation_and_kills() {
@@ -23,18 +23,6 @@ fn a_containers_unfinished_line_holds_back_no_other_and_is_joined_after_a_rotati
         std::fs::remove_file(bench.path("state.batch")).unwrap();
         bench.drain(&mut bench.start());
         assert!(bench.taken.values().eq([other.as_bytes(), &first]));
-    }
-}
-
-#[test]
-fn a_line_that_copytruncate_splits_is_joined() {
-    let (text, middle) = (numbered(0..200), numbered(0..100).len() + 7);
-    for is_running in [true, false] {
-        let (mut bench, running) = Bench::having_sent(&text[..middle]);
-        bench.copy("log", "log.1");
-        bench.cut(0);
-        bench.write("log", &text[middle..]);
-        bench.assert_counts(&mut if is_running { running } else { bench.start() }, 0..200);
     }
 }
 
@@ -64,26 +52,19 @@ fn half_a_line_whose_end_copytruncate_dropped_costs_no_other_line() {
 }
 
 #[test]
-fn half_a_line_of_text_is_joined_to_its_own_end_and_spoils_no_other_line() {
+fn half_a_line_is_sent_as_cut_short_after_a_truncation_and_spoils_no_other_line() {
     let line = "192.0.2.1 - - [04/Jan/2027:18:50:08 +0000] \"GET / HTTP/1.1\" 200 1 \"-\" \"curl\"\n";
-    let (format, next) = ("combined".parse().unwrap(), line.replace(":08 ", ":09 "));
-    for (split, is_dropped) in (1..line.len()).step_by(3).flat_map(|at| [(at, false), (at, true)]) {
-        let mut bench = Bench::new();
-        let mut follower =
-            super::Follower::open(&bench.path("log"), &format, &bench.path("state"), false).unwrap();
+    let next = line.replace(":08 ", ":09 ");
+    for (split, is_running) in (1..line.len()).step_by(3).flat_map(|at| [(at, false), (at, true)]) {
+        let mut bench = Bench::given("@log --log-format combined");
+        let mut running = bench.start();
         bench.write("log", [line, &line[..split]].concat());
-        bench.drain(&mut follower);
+        bench.drain(&mut running);
         bench.copy("log", "log.1");
         bench.cut(0);
-        bench.write("log", if is_dropped { &next } else { &line[split..] });
-        bench.drain(&mut follower);
-        let last = str::from_utf8(&bench.taken[&2]).unwrap().lines().last().unwrap();
-        match is_dropped {
-            true => {
-                assert_eq!(format.unix_ms_of(last.as_bytes()), format.unix_ms_of(next.as_bytes()), "{last}")
-            }
-            false => assert_eq!(last, line.trim_end()),
-        }
+        bench.write("log", &next);
+        bench.drain(&mut if is_running { running } else { bench.start() });
+        assert!(bench.taken.values().eq([line, &line[..split], &next].map(str::as_bytes)), "{split}");
     }
 }
 
@@ -96,21 +77,4 @@ fn the_last_piece_of_a_killed_container_spoils_no_line_of_the_next() {
     bench.write("log", next.replace(":09Z", ":10Z"));
     bench.drain(&mut follower);
     assert!(super::format().is_record(&bench.taken[&2]));
-}
-
-#[test]
-#[should_panic(expected = "the half is joined to the next line")]
-fn half_an_address_whose_end_was_dropped_is_no_part_of_the_next_line() {
-    let line = "192.0.2.1 - - [04/Jan/2027:18:50:08 +0000] \"GET / HTTP/1.1\" 200 1 \"-\" \"curl\"\n";
-    let (mut bench, format, next) = (Bench::new(), "combined".parse().unwrap(), line.replace(":08 ", ":09 "));
-    let mut follower =
-        super::Follower::open(&bench.path("log"), &format, &bench.path("state"), false).unwrap();
-    bench.write("log", [line, &line[..4]].concat());
-    bench.drain(&mut follower);
-    bench.copy("log", "log.1");
-    bench.cut(0);
-    bench.write("log", &next);
-    bench.drain(&mut follower);
-    let last = str::from_utf8(&bench.taken[&2]).unwrap().lines().last().unwrap();
-    assert_eq!(last, next.trim_end(), "the half is joined to the next line");
 }

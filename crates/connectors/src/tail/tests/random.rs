@@ -96,7 +96,7 @@ impl Run {
             }
             (_, Some(follower)) => {
                 self.bench.send_one(follower);
-                follower.advance();
+                follower.advance(true);
             }
         }
         let length = |name| fs::metadata(self.bench.path(name)).map(|file| file.len()).ok();
@@ -112,7 +112,8 @@ impl Run {
 }
 
 fn counts_each_line_once(seed: u64) -> bool {
-    let (mut rng, bench) = (StdRng::seed_from_u64(seed), Bench::new());
+    let (mut rng, bench) = (StdRng::seed_from_u64(seed), Bench::given("@log --rotated @log.*"));
+    bench.write_old("log.999");
     let mut run = Run {
         follower: Some(bench.start()),
         server: None,
@@ -128,7 +129,7 @@ fn counts_each_line_once(seed: u64) -> bool {
     let story = Vec::from_iter((0..100).map(|_| run.step()));
     let mut follower = run.follower.unwrap_or_else(|| run.bench.start());
     let counted = run.bench.drain(&mut follower);
-    assert_eq!(follower.lost_since(), None, "seed {seed}");
+    assert!(!follower.has_lost(), "seed {seed}");
     let counted = Vec::from_iter(counted.split_whitespace().filter(|line| *line != "#"));
     if counted != run.written {
         println!(

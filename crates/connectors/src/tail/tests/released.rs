@@ -16,6 +16,19 @@ fn so_does_a_state_of_ff81bee6() {
     goes_on_from(include_str!("state-ff81bee6.json"));
 }
 
+#[test]
+fn so_does_a_state_of_b222729a() {
+    goes_on_from(include_str!("state-b222729a.json"));
+}
+
+#[test]
+fn a_loss_that_b222729a_had_not_told_its_site_of_is_a_hole() {
+    let bench = Bench::new();
+    let lost = r#""lost_since":{"secs_since_epoch":1,"nanos_since_epoch":0}"#;
+    bench.write("state", include_str!("state-b222729a.json").replace(r#""lost_since":null"#, lost));
+    assert!(bench.start().has_lost());
+}
+
 /// That run began after 500 lines, of which ten had been rotated, and was killed while it sent the next 20.
 fn goes_on_from(state: &str) {
     let mut bench = Bench::new();

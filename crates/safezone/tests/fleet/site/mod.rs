@@ -6,6 +6,7 @@ mod clients;
 mod disk;
 mod groups;
 mod input;
+mod logrotate;
 mod syslog;
 mod tail;
 

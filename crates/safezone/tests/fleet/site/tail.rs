@@ -260,7 +260,8 @@ async fn a_rule_is_not_safe_when_lines_are_gone_or_the_log_cannot_be_read() {
 
 #[tokio::test]
 async fn a_rule_is_not_safe_while_a_tail_is_dead_and_one_with_its_state_takes_its_place() {
-    let cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await.unwrap();
+    let cluster =
+        Cluster::start(Spec::new(BINARY, format!("unseen_for = '10s'\n{CONFIG}"), 1)).await.unwrap();
     let until = async |key, word| crate::shown::until(&cluster, "/v1/rules/r", key, word).await.unwrap();
     let until_listed = async |count| {
         let is_so = async || {

@@ -1,0 +1,92 @@
+//! What the counters gained between two readings, spread evenly over that time.
+
+use std::io::Write;
+
+use serde::{Deserialize, Serialize};
+
+use crate::clock::longest_batch_ms;
+
+const MAX_PIECES: u64 = 1 << 12;
+/// The golden ratio, as a part of 2^64. Its multiples fill that range evenly.
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// What one series or bucket has gained. With neither weight nor fraction, it only says that the series is there.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Increase {
+    /// When its series last had a number.
+    pub since_ms: u64,
+    pub weight: u64,
+    /// What it has gained beyond that. It is negative if the weight includes what it had gained before.
+    pub fraction: f64,
+    /// The other fields of its records, as a JSON object.
+    pub fields: String,
+}
+
+/// All that there is to send of one reading. It always gives the same batches, so that a restart can send them again.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Backlog {
+    pub(super) from_ms: u64,
+    pub(super) to_ms: u64,
+    pub(super) increases: Vec<Increase>,
+    /// Whether a series has started again, and so lost what it counted between the last reading and that.
+    pub(super) has_reset: bool,
+}
+
+impl Backlog {
+    pub(super) fn new(from_ms: u64, to_ms: u64) -> Self {
+        Self { from_ms, to_ms, ..Self::default() }
+    }
+
+    /// Its batches as NDJSON, oldest first, each with the time at which it ends. Only the last can be empty.
+    pub fn batches(&self) -> impl Iterator<Item = (u64, Vec<u8>)> {
+        let oldest_ms = self.increases.iter().filter(|it| it.is_gain()).map(|it| it.since_ms).min();
+        let earlier = |end_ms: &u64| end_ms.checked_sub(longest_batch_ms(self.to_ms - end_ms));
+        let is_needed = |end_ms: &u64| oldest_ms.is_some_and(|oldest_ms| *end_ms > oldest_ms);
+        let ends =
+            Vec::from_iter(std::iter::successors(Some(self.to_ms), |it| earlier(it).filter(is_needed)));
+        (0..ends.len()).rev().filter_map(move |nth| {
+            let (start_ms, mut lines) = (ends.get(nth + 1).copied().unwrap_or(0), Vec::new());
+            for (increase, place) in self.increases.iter().zip(0_u64..) {
+                increase.write_part(
+                    [start_ms, ends[nth], self.to_ms],
+                    place.wrapping_mul(GOLDEN),
+                    &mut lines,
+                );
+            }
+            (nth == 0 || !lines.is_empty()).then(|| (ends[nth], lines))
+        })
+    }
+}
+
+impl Increase {
+    fn is_gain(&self) -> bool {
+        self.weight > 0 || self.fraction != 0.0
+    }
+
+    /// Each increase rounds at a `phase` of its own, or a thousand series that gained one each would all do so at once.
+    fn write_part(&self, [start_ms, end_ms, now_ms]: [u64; 3], phase: u64, lines: &mut Vec<u8>) {
+        let whole_ms = u128::from(now_ms.saturating_sub(self.since_ms).max(1));
+        let passed_ms =
+            |ms: u64| if ms == now_ms { whole_ms } else { ms.saturating_sub(self.since_ms).into() };
+        let offset = (u128::from(phase) * whole_ms) >> 64;
+        let weight_by = |ms| (u128::from(self.weight) * passed_ms(ms) + offset) / whole_ms;
+        let weight = u64::try_from(weight_by(end_ms) - weight_by(start_ms)).unwrap_or(self.weight);
+        let share = (passed_ms(end_ms) - passed_ms(start_ms)) as f64 / whole_ms as f64;
+        let mut fraction = Some(self.weight as f64 * share - weight as f64 + self.fraction * share)
+            .filter(|fraction| self.fraction != 0.0 && fraction.is_normal());
+        if weight == 0 && fraction.is_none() && (self.is_gain() || end_ms < now_ms) {
+            return;
+        }
+        for weight in pieces(weight) {
+            let fraction = fraction.take().map_or(String::new(), |it| format!("\"__fraction__\":{it},"));
+            _ = writeln!(lines, "{{\"__weight__\":{weight},{fraction}{}", &self.fields[1..]);
+        }
+    }
+}
+
+/// A weight in pieces that a site takes. Of one that would need very many, the last is too heavy, and is counted as rejected.
+fn pieces(weight: u64) -> impl Iterator<Item = u64> {
+    let most = u64::from(u32::MAX);
+    let whole = (weight.saturating_sub(1) / most).min(MAX_PIECES);
+    (0..whole).map(move |_| most).chain([weight - whole * most])
+}
