@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use safezone_net::http::ApiError;
 use safezone_net::now;
-use safezone_protocol::CoordinatorId;
+use safezone_protocol::{AlertId, CoordinatorId, KeyLease};
+use safezone_rules::Rule;
+use safezone_store::json::RuleStatus;
 use safezone_store::{Leased, StreamGrace};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -40,6 +42,9 @@ const PATIENCE_DELAYS: u64 = 2;
 /// How often a replica reads the store for the sake of `/readyz`, and for how long one read counts.
 const READ_STORE_EVERY: Duration = Duration::from_millis(500);
 const STORE_READ_COUNTS: Duration = Duration::from_secs(2);
+
+/// A request asks the driver again after this long if its key is not settled.
+const ASK_KEY_EVERY: Duration = Duration::from_millis(100);
 
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 
@@ -140,6 +145,37 @@ impl Replica {
                 return Err(ApiError::unavailable(why_not));
             }
         }
+    }
+
+    /// Waits until this replica cannot serve a rule.
+    pub async fn until_unserved(&self, rule: &Rule) {
+        let mut last_step = self.driver.last_step.clone();
+        let is_served = || self.read_local(|leased| leased.view.rules.iter().any(|it| it.name == rule.name));
+        while is_served() == Some(true) && last_step.changed().await.is_ok() {}
+    }
+
+    /// One key's status, if this coordinator leads and the key is settled, even while its rule has no status. Like
+    /// [`Self::read_linearizable`] it waits briefly for that.
+    pub async fn read_key(&self, id: &AlertId) -> Option<RuleStatus> {
+        let stable_since_ms = self.confirm_stable().await.ok()?;
+        let stable_since_unix_ms = stable_since_ms.map(|ms| ms.saturating_add_signed(now().offset_ms()));
+        let is_recent =
+            |lease: &KeyLease| stable_since_unix_ms.is_none_or(|ms| lease.view.was_granted_after(ms));
+        let (deadline, mut copy) = (Instant::now() + self.patience(), self.store.watch_copy());
+        while Instant::now() < deadline {
+            if let Some(lease) = self.driver.lease_key(id.clone()).await.filter(is_recent) {
+                // The lease names the commit that is on its way.
+                while self.store.copy().stored.epoch < lease.view.epoch {
+                    timeout_at(deadline, copy.changed()).await.ok()?.ok()?;
+                }
+                let status = Leased::key(&lease, &self.store.copy(), &id.group, now().unix_ms);
+                if status.is_some() {
+                    return status;
+                }
+            }
+            tokio::time::sleep(ASK_KEY_EVERY).await;
+        }
+        None
     }
 
     pub(crate) fn has_lost_every_rule(&self) -> bool {

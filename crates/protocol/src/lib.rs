@@ -65,5 +65,7 @@ pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, SourcesSummary, S
 pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,
 };
-pub use view::{GroupCursor, GroupView, Handover, Mode, Point, RuleView, SiteView, Unwatched, View};
+pub use view::{
+    GroupCursor, GroupView, Handover, KeyLease, Mode, Point, RuleView, SiteView, Unwatched, View,
+};
 pub use workers::{Job, Workers};

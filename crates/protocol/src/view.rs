@@ -36,11 +36,23 @@ impl View {
     }
 }
 
+/// A read lease on one key of a rule, which the leader may give while the rule itself has none.
+#[derive(Clone, Debug, PartialEq)]
+pub struct KeyLease {
+    /// It has only that rule.
+    pub view: View,
+    /// What the key's stored status must say to be served: whether it is SAFE or FIRING, and not UNCERTAIN…
+    pub is_certain: bool,
+    /// …and whether it fires, or its partial finding does.
+    pub is_across: bool,
+}
+
 /// How a rule is being watched.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
     /// Sites check a safe zone, and are silent.
+    #[default]
     Zone,
     /// Sites send their sums unasked.
     Pushing,
@@ -58,7 +70,7 @@ pub struct Point {
 }
 
 /// One rule, between changes.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct RuleView {
     /// The rule's name.
     pub name: String,

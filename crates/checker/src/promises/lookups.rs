@@ -13,7 +13,7 @@ use super::ranges;
 use super::served::Ban;
 use super::timeline::Timeline;
 use super::timing::report_late;
-use super::{Alert, Case, DEADLINE_MS, FaultKind, Promise, Question, Sighting, Verdict, fires};
+use super::{Alert, Case, Channel, DEADLINE_MS, FaultKind, Promise, Question, Sighting, Verdict, fires};
 
 /// A group is asked for this many times while one answer would be wrong, and then more often if it gets one.
 const CLOSELY: usize = 8;
@@ -34,7 +34,12 @@ pub fn ask_for(
     bans: &[Ban],
 ) -> Vec<Sighting> {
     let answer = |poll: &&Sighting| {
-        let status = ask(Question { rule: &poll.status.rule, group: &alert.group, at_ms: poll.at_ms })?;
+        let status = ask(Question {
+            rule: &poll.status.rule,
+            group: &alert.group,
+            at_ms: poll.at_ms,
+            is_alone: false,
+        })?;
         Some(Sighting { client: poll.client, channel: poll.channel, at_ms: poll.at_ms, status })
     };
     let apart = groups.max(POLLS_APART);
@@ -51,6 +56,7 @@ pub fn ask_for(
         }
     }
     for ban in bans.iter().filter(|ban| has_fired || ban.statuses.contains(&State::Safe)) {
+        answers.extend(ask_alone(ask, alert, polls, ban));
         let polls = ban.covered(polls);
         for times in [CLOSELY, ONCE_WRONG] {
             let places = (0..polls.len()).step_by(polls.len() / times + 1).chain(polls.len().checked_sub(1));
@@ -67,10 +73,32 @@ pub fn ask_for(
     answers
 }
 
+/// What the leader would have said of a group while a ban held and its rule had no status.
+fn ask_alone(ask: Ask, alert: &Alert, polls: &[&Sighting], ban: &Ban) -> Vec<Sighting> {
+    let every_ms = Question::ALONE_EVERY_MS;
+    let gaps = polls.windows(2).filter(|pair| pair[1].at_ms > pair[0].at_ms + 2 * every_ms);
+    let each = gaps.flat_map(|pair| {
+        let instants =
+            (pair[0].at_ms / every_ms + 1..pair[1].at_ms / every_ms).map(move |nth| nth * every_ms);
+        instants.filter(|ms| ban.ticks.contains(&tick_before(*ms))).take(2 * CLOSELY).filter_map(|at_ms| {
+            let status =
+                ask(Question { rule: &pair[0].status.rule, group: &alert.group, at_ms, is_alone: true })?;
+            Some(Sighting {
+                client: pair[0].client,
+                channel: Channel::Poll { asked_ms: at_ms },
+                at_ms,
+                status,
+            })
+        })
+    });
+    each.collect()
+}
+
 /// Checks that replicas which answer for a rule do not go on refusing one of its groups. They may for a moment.
 pub fn check_answered(case: &Case, ask: Ask, alert: &Alert, polls: &[&Sighting], verdict: &mut Verdict) {
     let is_answered = |poll: &Sighting| {
-        ask(Question { rule: &poll.status.rule, group: &alert.group, at_ms: poll.at_ms }).is_some()
+        ask(Question { rule: &poll.status.rule, group: &alert.group, at_ms: poll.at_ms, is_alone: false })
+            .is_some()
     };
     let served = polls.iter().step_by(CLOSELY).filter(|poll| case.definition.served(poll));
     let answers: Vec<(u64, bool)> = served.map(|poll| (poll.at_ms, is_answered(poll))).collect();

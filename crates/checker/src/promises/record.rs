@@ -200,6 +200,13 @@ pub struct Question<'a> {
     pub group: &'a [(String, String)],
     /// When the poll was answered.
     pub at_ms: u64,
+    /// Whether it goes to the leader instead, at a multiple of [`Self::ALONE_EVERY_MS`] around which no poll got the rule.
+    pub is_alone: bool,
+}
+
+impl Question<'_> {
+    /// See [`Self::is_alone`].
+    pub const ALONE_EVERY_MS: u64 = 200;
 }
 
 /// The news that the alert of a rule or of a group has fired or resolved.

@@ -34,6 +34,7 @@ pub struct Clients {
     learnt: BTreeMap<(usize, AlertId), Epoch>,
     /// Every poll that was answered, in order.
     pub visits: Vec<Visit>,
+    pub key_visits: super::key_visits::KeyVisits,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -14,6 +14,7 @@ mod flows;
 mod generations;
 mod input;
 mod invariants;
+mod key_visits;
 mod lies;
 mod network;
 mod operator;
@@ -96,10 +97,12 @@ fn judge(mut world: World, falsify: impl FnOnce(&mut Record)) -> Outcome {
     world.run();
     world.note_unseen_changes();
     let (mut record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
-    let visits = &world.clients.visits;
+    let (visits, key_visits) = (&world.clients.visits, &world.clients.key_visits);
     record.pages = Some(visits::pages(visits));
     falsify(&mut record);
-    let mut verdict = promises::check_asking(&record, &|question| visits::look_up(visits, question));
+    let mut verdict = promises::check_asking(&record, &|question| {
+        if question.is_alone { key_visits.look_up(question) } else { visits::look_up(visits, question) }
+    });
     network::name_full_lines(&record, &mut verdict);
     // Under bad advice a status may be late, as long as the old one is not served.
     verdict.broken.retain(|broken| !record.has_bad_advice || broken.severity == Severity::Wrong);

@@ -260,6 +260,7 @@ impl<'a> World<'a> {
 
         while self.outside.record.until_ms == 0 {
             let event = self.outside.agenda.advance();
+            self.visit_the_leader();
             self.handle(event);
             self.follow_cue();
         }

@@ -48,6 +48,11 @@ pub(super) struct Interrupted {
 }
 
 impl Interrupted {
+    /// Whether a restart or other limits wait for its end.
+    pub fn has_more_to_follow(&self) -> bool {
+        self.must_restart || self.next_limits.is_some()
+    }
+
     /// A round that lacks most sites takes far longer to judge than a whole one. So once it is overdue and they are all
     /// back, the rest of its keys are left open, for the next round.
     fn give_way_to_whole_round(&mut self, now: Now, scope: &Scope, deadline_ms: u64) {

@@ -25,7 +25,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// For how long after a whole round of a slow keyed rule no key that has yet to begin a wait can end one. A round may
     /// close ahead of some replies, so a key may have crossed a round earlier.
-    fn ticks_of_grace(&self) -> u64 {
+    pub(super) fn ticks_of_grace(&self) -> u64 {
         let (rule, cadence) = (self.rule(), self.subject.cadence);
         let is_certain =
             self.summary.as_ref().is_some_and(|it| it.is_whole && it.reason.is_none() && !it.lacks_keys);
@@ -46,7 +46,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     /// The last tick at which no wait that began late can have been due to end. Only waits that end soon can matter.
-    fn late_waits_right_through(&self) -> Option<Tick> {
+    pub(super) fn late_waits_right_through(&self) -> Option<Tick> {
         let length = |lost: &LostTicks| lost.end().since(*lost.start()) + self.subject.cadence.interval;
         let soon = self.keys.round() + self.ticks_of_grace() + self.lost_ticks.iter().map(length).max()?;
         let if_late = |(slot, end): (_, Tick)| {

@@ -59,6 +59,13 @@ impl Backlog {
         self.queues.get(rule).is_some_and(|queue| queue.owed > 0)
     }
 
+    /// Whether a change or a state of this alert may be waiting.
+    pub fn may_have(&self, id: &AlertId) -> bool {
+        self.queues
+            .get(&id.rule)
+            .is_some_and(|queue| queue.waiting.contains_key(&hash_of(&id.rule, &id.group)))
+    }
+
     /// Whether any change or state of this rule waits.
     pub fn has_any_of(&self, rule: &str) -> bool {
         self.queues.contains_key(rule)

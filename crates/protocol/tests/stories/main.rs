@@ -20,6 +20,7 @@ mod holders;
 mod hostile;
 mod incident_properties;
 mod incidents;
+mod key_leases;
 mod keyed_waits;
 mod lanes;
 mod last_words;

@@ -538,6 +538,14 @@ impl Stage {
         Leased::new(&view, &self.records.copy, self.now_ms)?.rule(rule)?.look_up(&Group(group.collect()))
     }
 
+    /// What the first coordinator would answer for a customer of the first rule, under a lease on that key alone.
+    pub fn key_answer_for(&self, customer: &str) -> Option<State> {
+        let group = Group([("customer".into(), customer.into())].into());
+        let id = safezone_protocol::AlertId { rule: self.rules().rules()[0].name.clone(), group };
+        let lease = self.coordinators[0].lease_key(self.now().on_a_right_clock(), &id)?;
+        Some(Leased::key(&lease, &self.records.copy, &id.group, self.now_ms)?.status)
+    }
+
     /// Reads what a coordinator that is not dead may serve now.
     pub fn read<T>(&self, read: impl Fn(&Leased) -> Option<T>) -> Option<T> {
         let live = (0..).zip(&self.coordinators).filter(|(id, _)| Some(*id) != self.dead);

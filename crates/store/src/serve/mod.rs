@@ -7,11 +7,11 @@ mod rule;
 use std::collections::{BTreeSet, HashMap};
 
 use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS, READ_LEASE_MS};
-use safezone_protocol::{Epoch, View};
+use safezone_protocol::{Epoch, Group, KeyLease, View};
 use safezone_rules::Rule;
 
 pub use self::rule::{DetachedRule, ServedRule};
-use crate::json::Subject;
+use crate::json::{RuleStatus, State, Subject};
 use crate::{LocalCopy, Published};
 
 /// How long after a term's first change its first cuts have been stored, although a site does not answer.
@@ -39,6 +39,14 @@ impl<'a> Leased<'a> {
         let is_covered =
             copy.stored.term == view.term && copy.stored.epoch >= view.epoch && !copy.is_astray();
         (is_covered && unix_ms < view.until_unix_ms).then_some(Self { view, copy })
+    }
+
+    /// One key's status under a lease of its own, if the copy has the one that the leader vouches for.
+    pub fn key(lease: &KeyLease, copy: &LocalCopy, group: &Group, unix_ms: u64) -> Option<RuleStatus> {
+        let status = Leased::new(&lease.view, copy, unix_ms)?.rules().next()?.look_up(group)?;
+        let is_across = status.status == State::Firing || status.partial.as_ref().is_some_and(|it| it.across);
+        ((status.status != State::Uncertain, is_across) == (lease.is_certain, lease.is_across))
+            .then_some(status)
     }
 
     /// One rule, if it has a status yet.

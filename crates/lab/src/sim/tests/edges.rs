@@ -123,7 +123,8 @@ fn a_key_that_had_no_room_is_not_answered_as_not_across() {
     let ask = |customer: &str| {
         let group = [("customer".to_owned(), customer.to_owned())];
         let at_ms = world.outside.agenda.start_ms + 70_000;
-        visits::look_up(visits, promises::Question { rule: "errors", group: &group, at_ms }).unwrap()
+        visits::look_up(visits, promises::Question { rule: "errors", group: &group, at_ms, is_alone: false })
+            .unwrap()
     };
     assert_eq!(ask("old-0").status, State::Safe);
     let failing = ask("acme-0");

@@ -82,6 +82,11 @@ impl Editions {
         (edition >= self.oldest()).then(|| later.copied().collect())
     }
 
+    /// Whether statements under an edition are under the limits in force.
+    pub fn is_in_force(&self, edition: u64) -> bool {
+        self.in_force.as_ref().is_none_or(|it| edition >= it.edition)
+    }
+
     /// The oldest edition whose statements still count.
     fn oldest(&self) -> u64 {
         let in_force = self.in_force.as_ref().map_or(0, |it| it.edition);

@@ -23,6 +23,7 @@ mod local_keys;
 mod lockstep;
 mod mirrored;
 mod named;
+mod one_key;
 mod orders;
 mod pace;
 mod panel;

@@ -235,6 +235,11 @@ impl Book {
         self.panel.has(site)
     }
 
+    /// The sites that the totals are over.
+    pub(super) fn panel(&self) -> &Panel {
+        &self.panel
+    }
+
     /// What those sites state about a bucket, added up.
     pub fn tally(&self, bucket: Bucket) -> Tally {
         self.entry(bucket).map_or_else(|| self.tally_of(&Entry::default()), |entry| self.tally_of(entry))
