@@ -170,12 +170,15 @@ impl Replay {
         }
         outcome.add_early_changes(trace, &options)?;
         if self.json {
-            return outcome
-                .reports
-                .iter()
-                .try_for_each(|report| Ok(writeln!(io::stdout(), "{}", serde_json::to_string(report)?)?));
+            for report in &outcome.reports {
+                writeln!(io::stdout(), "{}", serde_json::to_string(report)?)?;
+            }
+        } else {
+            writeln!(io::stdout(), "{}", text::describe(&outcome))?;
         }
-        Ok(writeln!(io::stdout(), "{}", text::describe(&outcome))?)
+        let broken: usize = outcome.reports.iter().map(|report| report.broken_promises.len()).sum();
+        ensure!(broken == 0, "the replay has broken {broken} promises, which the report lists");
+        Ok(())
     }
 
     fn trace(&self) -> Result<Box<dyn Trace>> {
@@ -235,4 +238,57 @@ pub fn parse_range(text: &str, parse: impl Fn(&str) -> Result<u64>) -> Result<Ra
     let range = parse(low)?..=parse(high)?;
     ensure!(!range.is_empty(), "the lower end comes first");
     Ok(range)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    fn run(cells: impl Iterator<Item = [u64; 5]>, flags: &str) -> Result<()> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(
+            &file,
+            Vec::from_iter(cells.flatten().flat_map(|it| i32::try_from(it).unwrap().to_le_bytes())),
+        )?;
+        let flags = format!(
+            "backtest --cells {} --statistic mean --above 0.2 --window 4s --step 1s {flags}",
+            file.path().display()
+        );
+        let matches =
+            Replay::augment_args(clap::Command::new("backtest")).try_get_matches_from(flags.split(' '))?;
+        Replay::from_arg_matches(&matches)?.run()
+    }
+
+    #[test]
+    fn a_replay_that_breaks_a_promise_is_an_error() {
+        let cells = || (0..40).map(|step| [step, 0, 7, 100, 0]);
+        run(cells(), "--sites 1").unwrap();
+        assert!(run(cells(), "--sites 1 --rtt 2s..3s").unwrap_err().to_string().contains("has broken"));
+    }
+
+    /// A key's traffic and errors change every few steps, and often lie near the limit.
+    fn restless_cell(step: u64, site: u64, key: u64) -> [u64; 5] {
+        let mix = |x: u64| x.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let dice = |time: u64, salt: u64| {
+            let x = mix(key * 1_000_003 + time * 1_009 + salt + 1);
+            mix(x ^ (x >> 31)) >> 40
+        };
+        let pick = |from: &[u64], nth: u64| from[usize::try_from(nth).unwrap() % from.len()];
+        let spell = (step + key) / pick(&[3, 11, 41, 151], key);
+        let percent =
+            pick(&[0, 0, 2, 30, 300, 3_000], dice(spell, 20)) * pick(&[0, 1, 1, 5], dice(spell, site));
+        let permille = pick(&[1, 10, 19, 20, 21, 50], dice(spell, 21))
+            * pick(&[10, 10, 10, 3, 20], dice(spell, site + 60));
+        let records = (percent + dice(step, site + 40) % 100) / 100;
+        [step, site, key, records, (records * permille + dice(step, site + 80) % 1_000) / 1_000]
+    }
+
+    #[test]
+    fn restless_keys_recover_in_time_under_the_shortest_lease() {
+        let cells = (0..120 * 12 * 700).map(|nth| restless_cell(nth / (12 * 700), nth / 700 % 12, nth % 700));
+        let flags = "--sites 12 --recover-at 0.18 --lease 1s --for 1s --keep-firing-for 10s --seed 1";
+        run(cells.filter(|cell| cell[3] > 0), flags).unwrap();
+    }
 }

@@ -9,7 +9,7 @@ use super::findings::has_records;
 use super::unsent::{Draft, Unsent, Wish};
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, KeyId, Mode, Statement};
-use crate::timing::{PATIENCE_MS, PROMISE_MS};
+use crate::timing::{BEAT_TICKS, PATIENCE_MS, PROMISE_MS};
 use crate::{Now, SiteId};
 
 /// A step is large if having every site push what is open would take more directives than this.
@@ -139,7 +139,12 @@ impl LedgerProver {
 
     /// How many steps of a round may ask only some sites.
     pub fn cheap_steps(&self) -> u32 {
-        if self.cadence.is_slow { SLOW_CHEAP_STEPS } else { 1 }
+        if self.has_long_rounds() { SLOW_CHEAP_STEPS } else { 1 }
+    }
+
+    /// Whether there is time for many steps before the next round. Under a short lease even a slow rule has none.
+    fn has_long_rounds(&self) -> bool {
+        self.cadence.is_slow && self.cadence.interval > BEAT_TICKS
     }
 
     /// How many fresh rounds have closed, if the last has and no query is under way.
@@ -242,7 +247,7 @@ impl LedgerProver {
                 || attempt.passed > 0
                 || lacks.directives > HOPELESS_STEP);
         let is_worth_the_time = self.rounds > 0 && WORTH_A_LATE_STEP.contains(&lacks.directives);
-        let has_time = self.cadence.is_slow
+        let has_time = self.has_long_rounds()
             || is_too_large
             || is_worth_the_time
             || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS;
