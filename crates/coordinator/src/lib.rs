@@ -5,6 +5,7 @@
 //! (`replica`, `api`).
 
 mod api;
+pub mod capacity;
 mod charts;
 pub mod client;
 mod daemon;

@@ -19,7 +19,7 @@ use safezone_rules::{Difference, Rule, RuleSet, split_source};
 use super::call::{ApplyQuery, Call, open_incidents};
 use super::{Answer, Api, Shared, aside};
 use crate::json::{Applied, Config, Edit, RunningConfig, Subject, Switch};
-use crate::unmatched;
+use crate::{capacity, unmatched};
 
 /// The running configuration, with the files of all namespaces.
 #[utoipa::path(get, path = "/v1/config", operation_id = "running_config", responses(
@@ -180,6 +180,9 @@ async fn replace(
         Ok((rules.replacing(if is_behind { &rules } else { &set }, tick.0), rules, of_tables))
     };
     let (deciding, rules, of_tables) = aside(plan).await?;
+    // A store that is behind is given the rules that sites run already.
+    let known = if is_behind { &*rules } else { running.set.file() };
+    let of_load = capacity::check(&rules, known, &before.fleet).map_err(ApiError::bad_request)?;
     let already_running = running.set.file().source() == rules.source();
     let switches = switches(if already_running { &running.set } else { &deciding });
     let mut differences = running.set.file().diff(&rules);
@@ -195,7 +198,8 @@ async fn replace(
         .await?;
     }
     let clauses = differences.iter().map(|difference| (None, describe(difference))).collect();
-    let warnings = [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules), of_tables];
+    let warnings =
+        [unmatched::warnings(&rules, &before.fleet), restarted_waits(&before, &rules), of_tables, of_load];
     let mut applied =
         Applied { version, already_running, differences, switches, warnings: warnings.concat() };
     let edit = call.edit((Subject::Rules, version), clauses, &applied);

@@ -245,6 +245,8 @@ fn remarks(site: &Site) -> Vec<String> {
 
 async fn change(common: &Common, change: FleetChange) -> anyhow::Result<()> {
     let fleet = Client::new(&common.client)?.change_fleet(&change).await.map_err(with_doubt)?;
+    let overload = safezone_coordinator::capacity::of_sites(fleet.sites).filter(|_| !change.add.is_empty());
+    overload.iter().for_each(|warning| eprintln!("warning: {warning}"));
     if common.json {
         return print::json(&fleet);
     }
