@@ -8,6 +8,7 @@ use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS, STORE_WAIT_MS
 use safezone_protocol::message::mirror::{Mirroring, Word};
 use safezone_protocol::message::{Directive, FromSite, Lane, PeerMessage, ToSite};
 use safezone_protocol::store::Request;
+use safezone_protocol::timing::LEADER_HEARTBEAT_MS;
 use safezone_protocol::wire::max_report_bytes;
 use safezone_protocol::{CoordinatorId, FleetId, MachineTime, Recollection, SiteId, View};
 use safezone_simnet::{Link, Node, Segment, Socket};
@@ -32,6 +33,8 @@ pub enum ReplicaTimer {
     /// It tries to read the store before it starts, and has done since this instant.
     Boot(u64),
     Step,
+    /// A step goes on for so much longer, and another thread keeps in touch with the standbys.
+    StandIn(u64),
     Dial(usize, Lane),
     /// Its copy of the store may be behind.
     Follow,
@@ -175,8 +178,18 @@ impl Replica {
                 if process.told != process.copy.stamp && !stored.is_behind(self.served) {
                     self.served = stored.recollection();
                 }
+                let before = process.machine.work();
                 process.step(outside, now, id);
-                outside.wake(node, STEP_MS..=STEP_MS, Input::Replica(ReplicaTimer::Step));
+                let step_ms = outside.plan.work_scale.step_ms(before, process.machine.work());
+                // What fits between two steps delays nothing that matters.
+                if step_ms > STEP_MS {
+                    process.intake.hold_up(outside.agenda.now_ms, step_ms);
+                }
+                go_on_stepping(outside, node, step_ms.max(STEP_MS));
+            }
+            (ReplicaTimer::StandIn(left_ms), Some(process)) => {
+                process.stand_in(outside, now);
+                go_on_stepping(outside, node, left_ms);
             }
             (ReplicaTimer::Dial(peer, lane), Some(process)) => {
                 let socket = outside.network.dial(&mut outside.agenda, node, Node::Coordinator(peer));
@@ -357,6 +370,20 @@ impl Process {
         self.stream_grace.note_majority(outside.agenda.now_ms, self.machine.is_in_majority(now));
     }
 
+    /// Does what the daemon's stand-in does during a long step.
+    fn stand_in(&mut self, outside: &mut Outside, now: MachineTime) {
+        let Some(pings) = self.machine.understudy().and_then(|mut it| it.step(now)) else { return };
+        let (term, sent_unix_ms) = (self.machine.term(), self.machine.now(now).unix_ms);
+        for (peer, ping) in pings {
+            if let Some((link, true)) = self.dialed.get_mut(&(peer.0.into(), Lane::MAIN)) {
+                for message in [ping, PeerMessage::LeaderHeartbeat { term, sent_unix_ms, view: None }] {
+                    link.send(&mut outside.network, &mut outside.agenda, &message);
+                }
+            }
+        }
+        self.machine.handle_long_work(now);
+    }
+
     fn is_member(&self, site: SiteId) -> bool {
         self.copy.stored.fleet.sites.get(site.0 as usize).is_some_and(|member| !member.retired)
     }
@@ -474,6 +501,13 @@ impl Process {
             _ => {}
         }
     }
+}
+
+/// Wakes a coordinator for its next step, or before that for a heartbeat.
+fn go_on_stepping(outside: &mut Outside, node: Node, left_ms: u64) {
+    let wait_ms = left_ms.min(LEADER_HEARTBEAT_MS);
+    let timer = if wait_ms < left_ms { ReplicaTimer::StandIn(left_ms - wait_ms) } else { ReplicaTimer::Step };
+    outside.wake(node, wait_ms..=wait_ms, Input::Replica(timer));
 }
 
 /// Counts an output toward a cue. True if it is the one.

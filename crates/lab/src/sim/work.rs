@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use safezone_protocol::Work;
 use safezone_protocol::store::Request;
 use safezone_simnet::Segment;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,12 @@ const BYTE_NS: u64 = 100;
 /// To encode and apply a change, or an alert's state. The store takes 2.5 s for 100,000 of each.
 const ENTRY_NS: u64 = 12_500;
 
+/// To enter a statement in the book, to judge and publish a key, and to go through a row of a table. The first two are about
+/// what a step's [bounds](safezone_protocol::Bounds) were set by. The last is assumed.
+const STATEMENT_NS: u64 = 2_000;
+const LOOK_NS: u64 = 1_000;
+const ROW_NS: u64 = 1_000;
+
 /// How many times its true cost each piece of work takes. A small fleet stands for one that is so many times larger.
 /// At 0 work takes no time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +35,15 @@ impl WorkScale {
         Self(
             *[1, 1, 1, 4, 16].choose(&mut SmallRng::seed_from_u64(seed ^ 0xc057)).expect("there is a choice"),
         )
+    }
+
+    /// How long a step takes that raises a leader's work from one count to the other.
+    pub(super) fn step_ms(self, before: Work, after: Work) -> u64 {
+        let more = |count: fn(Work) -> usize| count(after).saturating_sub(count(before)) as u64;
+        let ns = STATEMENT_NS * more(|it| it.statements)
+            + LOOK_NS * more(|it| it.looks)
+            + ROW_NS * more(|it| it.rows);
+        self.0 * ns / 1_000_000
     }
 
     /// How long a request takes before it reaches the store.
@@ -65,9 +81,29 @@ impl Intake {
         (scale.0 > 0).then_some(done_ms - now_ms)
     }
 
+    /// A step keeps it from taking in anything more for so long.
+    pub(super) fn hold_up(&mut self, now_ms: u64, step_ms: u64) {
+        self.busy_until_ns = self.busy_until_ns.max(now_ms * 1_000_000) + step_ms * 1_000_000;
+    }
+
     /// How long the oldest has waited.
     pub fn delay_ms(&mut self, now_ms: u64) -> u64 {
         while self.waiting_ms.pop_front_if(|(_, done_ms)| *done_ms < now_ms).is_some() {}
         self.waiting_ms.front().map_or(0, |(came_ms, _)| now_ms - came_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_is_charged_for_the_work_that_it_adds_and_holds_up_the_sites_messages() {
+        let (before, after) =
+            (Work { statements: 500, looks: 0, rows: 9 }, Work { statements: 5_500, looks: 3_000, rows: 0 });
+        assert_eq!([0, 1, 16].map(|scale| WorkScale(scale).step_ms(before, after)), [0, 13, 208]);
+        let mut intake = Intake::default();
+        intake.hold_up(1_000, 208);
+        assert_eq!(intake.wait_ms(1_008, &Segment::Hello, MESSAGE_US, WorkScale(16)), Some(200));
     }
 }
