@@ -1,6 +1,6 @@
 # A total that fires below a large limit outgrows the leader's book
 
-**Open.** With `rate()` below 10 over five minutes, by customer, 800 sites reach the bound of 32 million statements at about 200,000 customers. The rule is then UNCERTAIN with `too_many_groups`,
+**Refused in advance** by `rules apply`, and otherwise open. With `rate()` below 10 over five minutes, by customer, 800 sites reach the bound of 32 million statements at about 200,000 customers. The rule is then UNCERTAIN with `too_many_groups`,
 and the keys that were left out page only if their records all but stop. `rules check` warns of it. A limit that one site can vouch for, such as `count()` below 1, takes 0.3 million statements for 100,000.
 
 ## The measurement
@@ -22,6 +22,10 @@ One site's word is enough, since the leader then asks the others. `a_key_that_th
 A site that restarts forgets what its keys had weighed. A key that was never large, or that sinks only a little under the limit, still pages nobody.
 
 To let all keys take turns at the credit would find those too. It was not built: each key that fires is then stated at every site with no credit, so the bound on the leader's memory would be gone.
+
+`rules apply` now refuses such a rule if its sites times its keys are over the bound. The leader knows nothing of a new rule's keys, so it takes 200,000 for each site, or `max_groups` if that is lower.
+That is the worst case, in which no site can vouch for any key. `a_total_below_a_large_limit_is_refused_unless_its_keys_fit_the_leader` shows it.
+A rule that is running already only gets a warning. One in a coordinator's first file is not checked, and nor is a fleet that grows under it.
 
 ## What would mend the rest
 

@@ -4,8 +4,8 @@
 and [one that is overloaded now pages and catches up](../holding-the-sites.md). These are left:
 
 - **A storm's first round has every site push all of its keys**, which at the target is 8 million directives for each rule. A slow rule had no status from 11 s into that round. It is now served until a key could have fired.
-  But if a key fires already, and has no long `keep_firing_for`, its recovery may be due, and the whole rule still lapses. Proving such keys ahead of the round was not tried, for lack of time.
-- **A new leader cuts every firing key**, even if its mirror's floors prove it. At the target that left slow rules without a status for 7 to 13 s, at `3ffa3949`.
+  But if a key fires already, and has no long `keep_firing_for`, its recovery may be due, and the whole rule still lapses. A question about one settled key is [answered for a round longer](../validity-of-a-key.md), and all through the storing of the storm.
+- **A new leader cuts every firing key if it has no proof of continuity**, as after an election of etcd. At the target that left slow rules without a status for 7 to 13 s, at `3ffa3949`. With the proof it [does not](../statuses-across-terms.md).
 - **Sites on probation are decoded on the leader's one driver.** That is [the likely reason](../leaders-cores.md#what-is-left) why no rule answered for 2 to 4 s, seven times in one cold start at the target. It has no test.
 - **A takeover with no mirror** has sites restate 55 million statements there. That has not been measured since sites are held.
 - **A wait starts late if it began at a tick that sites no longer have.** With the 3 s deadline that takes a round of over 4.5 s. Its page or its recovery is as much late. The old status [is no longer served meanwhile](late-wait-is-served-too-long.md).

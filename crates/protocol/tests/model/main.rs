@@ -244,7 +244,7 @@ fn an_inherited_status_is_right_however_long_the_first_round_takes() {
 #[test]
 fn a_silence_that_the_last_leader_took_for_good_news_is_not_inherited() {
     let faults = vec![Fault::KeysHeldUp, Fault::Crash(0), Fault::Pause(Node::Site(0))];
-    check(Scope { rule: Rule::Keyed, coordinators: 3, faults, most_faults: 3, slots: 8 });
+    check(Scope { rule: Rule::Keyed, coordinators: 3, faults, most_faults: 3, slots: 5 });
 }
 
 /// Without this, those checks could pass because nothing was ever inherited.

@@ -1,0 +1,40 @@
+# Statuses that outlast a takeover
+
+## The problem
+
+A new leader served a keyed rule only after a whole round of its own. A rule with a long `for` has a round every 9 s and may be served for 20 s after it, so the last leader's proof often had 10 s or more left, and was thrown away.
+The first round was also the dearest: every key that fired was cut again, at every site. At the target that left slow rules without a status for 7 to 13 s.
+
+## Handing a status over
+
+The difficulty is that a round may close on silence. The leader that closed it will read a late report and open the key again, but its successor never sees that report.
+
+| Option | Outcome |
+|---|---|
+| Serve the last read lease for the rule's whole deadline | Wrong. `a_round_that_closed_on_silence_is_not_handed_over_while_a_report_may_be_unread` has a SAFE that would outlast a crossing by over 3 s |
+| Have each site tell the new leader whether it has sent a report that nobody acknowledged | Not built. It changes the site, an older site could not say, and an acknowledgement does not show that the report was judged |
+| Restate the rule's last change word for word in the new term | Dropped. Calm keys carry the rule's cut, and would have named one that this leader never made |
+| **Hand over only the validity of a final round** | Built. A round is final if it is a cut, or if every site has been heard through its tick with nothing unread. That is a fact about the past, so sites are asked nothing |
+
+The handover is one appended section of the view. It holds an instant, an epoch, and a digest of the circumstances. The new leader works the same digest out by itself, from its own leases, so there is no list of cases in which to end an inherited status: any difference does.
+A later SAFE in the store needed one more condition, since a site can return, give a cut, and leave again between two views.
+
+Plain rules hand nothing over, because hearing every site is all that their first cut takes. Nor do rules with keys that are not watched, or with an unknown past.
+A rule with the 3 s deadline gains little: its last final round is up to 1.5 s old, or a heartbeat old if its sites were silent.
+
+## Keys that fire
+
+Under the same proof of continuity, a key that simply fires gets its stored cut back as evidence. Floors then settle it, as they did for the last leader.
+Two things had to change beside that. A key that fires asked for its past after a takeover, although nothing in the past can change a key that is across now. And takeovers in a row must not put off the restating of its value, so its age is taken from the stored cut.
+
+Standbys could also judge as they go, which would spare the new leader the look at each key. That was not built, since it doubles each standby's work in a storm.
+
+## What each gains by itself
+
+- **The handover.** In `takeovers.rs` a new leader needs seconds for its first round. At six phases of a slow rule's rounds, no answer is now missing for over 0.2 s after the old lease, and at least 0.9 s of answers are inherited.
+- **Stored cuts.** `the_statements_that_a_new_leader_decodes_do_not_grow_with_the_keys_that_fire` counts no more statements with 6,000 keys firing than with 1,500, or at most 100, and no key is stored again.
+
+## Checks
+
+The model check has a new leader whose first round never comes. `scripts/planted-bugs.toml` has a bug for each condition of the handover.
+With the handover alone, 600 fresh seeds of the simulator and 600 with `--successions` had no wrong answer. One was late, 7500446, and is as late at `b222729a`. With stored cuts too, 300 and 400 had none wrong or late.
