@@ -1,6 +1,6 @@
 # Another team's short window dropped a rule's timeouts
 
-**Partly fixed.** Found by testers of the connectors and of the operator's tools, with `another_teams_short_window_drops_records` and `one_teams_short_window_drops_anothers_records`.
+**Fixed.** Found by testers of the connectors and of the operator's tools, with `another_teams_short_window_drops_records` and `one_teams_short_window_drops_anothers_records`.
 
 **How it showed.** A fifth of the requests timed out after 30 s, and were dated by their start. Another namespace added a rule with a window of 15 s. The timeouts were then late for every rule, and the first team's page resolved.
 
@@ -25,4 +25,5 @@ The log and the checkpoint gain optional parts, so earlier ones open unchanged.
 A new or edited rule that takes over earlier sums has the old records that the earlier rules chose. `audit` gives 3 for a window that has both such an edit and such records.
 A `scrape`'s outage that is too long for one rule is still named as an ended gap for all, although the others have its records.
 
-`a_rule_whose_window_is_shortened_counts_no_record_that_is_too_old_for_it` shows what is left, and is expected to fail.
+**The fix that lasted.** The ages of rules are gone, with all of the above. A record lies in the pane of its batch's date, since [its batch has one date](../dated-batches.md), so any window has just its own.
+`a_rule_whose_window_is_shortened_counts_no_record_that_is_too_old_for_it` passes.

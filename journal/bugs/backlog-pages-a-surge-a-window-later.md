@@ -1,6 +1,6 @@
 # After a stop, a backlog pages as a surge most of a window later
 
-**Open.** Found by a tester of the connectors, with the script `backlog-pages-a-surge-a-window-later`. ff81bee6 has it too.
+**Fixed.** Found by a tester of the connectors, with the script `backlog-pages-a-surge-a-window-later`. ff81bee6 has it too.
 
 **How it shows.** Traffic is a steady 100 lines a second, under `rate()` above 130 over 30 s, with no `max_age`. The site or its `tail` is stopped for 15 s. The rule pages 24 s after the return.
 
@@ -12,4 +12,6 @@
 - [Counting each record at its own time](late-records-count-for-no-window.md) would undercount timeouts that are dated by their start.
 - Withholding the page of an `above` total while a backlog is in its window would withhold a real surge too. The site would have to report the backlog's sums apart, which changes the wire.
 
-**Test.** `a_backlog_leaves_the_window_when_its_own_time_does` is expected to fail.
+**Fix.** None of those: a record enters on arrival and leaves when its batch would have, since [its batch has one date](../dated-batches.md).
+
+**Tests.** `a_backlog_leaves_the_window_when_its_own_time_does` and `a_backlog_fills_its_dip_and_is_no_surge_afterwards`.

@@ -21,4 +21,11 @@ A retired site that is added again does the same, if the process that returns ha
 
 **What is left.** A retired site that restarts just as it is added, and a member that is cut off during an edit of a `path`, count their records like ones from before that edit. Neither is told when the edit was made, so neither can say which records came after it.
 The seed's cure would take the field from whole segments and discard the checkpoint, so a short absence would cost a member its long windows. Nothing finer was built.
-`a_member_that_learns_late_of_a_new_path_does_not_count_what_it_read_meanwhile` is expected to fail.
+
+**A member that missed the edit.** We had overlooked that every order has the tick of the last edit, in its edition, and that a segment's header has the definitions that read it.
+A site that has taken batches for over a lease since that tick, by other paths, now gets the seed's cure. That no longer discards the checkpoint: a start takes the rules that read the field out of it, and the others keep their long windows.
+See `a_member_that_learns_late_of_a_new_path_does_not_count_what_it_read_meanwhile` and `a_field_that_was_misread_costs_the_other_rules_nothing_of_a_checkpoint`.
+
+The rules that read the field say `lacks_field` for one whole window, however short the absence was. Taking only the misread stretch out of a checkpoint, by negative panes, was weighed: a keyed table would keep the keys that the wrong path had made up.
+
+**What is still left.** The edition has the last edit of any kind. If another was made within a lease of the site's return, as when a retired site restarts just as it is added, the site takes the path's edit for as new. The store would have to keep when each path last changed.

@@ -16,3 +16,5 @@
 
 **Soon after boot,** a slew raised the mean correction, and was left out only in part. The mean now counts only once it is within a tenth of the present correction. `a_slew_soon_after_boot_does_not_pass_for_a_bad_crystal` shows it.
 So a crystal that is over 500 parts per million off is allowed for only once NTP has run for nine tenths of the uptime. A slew that has lasted as long looks just like it, and `a_slew_that_has_lasted_for_most_of_the_uptime_does_not_pass_for_a_bad_crystal` is expected to fail.
+
+**Why that stays.** The fleet's readings could tell the two apart, since a bad crystal drifts from them and a slewed clock's raw counter does not. The steady clock would then have to take its rate from the protocol, which runs off it. That was not built or tried.

@@ -1,6 +1,6 @@
 # A start on a fast clock piled a site's records into one tick
 
-**Partly fixed.** Shown by `start_on_a_fast_clock_piles_records_into_one_tick`. Found by a tester of the core.
+**Fixed.** Shown by `start_on_a_fast_clock_piles_records_into_one_tick`. Found by a tester of the core.
 
 **How it showed.** A site started alone and 60 s ahead, and took a batch. After its clock was corrected, a minute of steady traffic all got one tick, and a count over 10 s paged.
 
@@ -17,4 +17,6 @@ That also mends two leads. A guess now stays a guess through a restart, where th
 **Cost.** Old segments stay longer while a site guesses, and batches wait while the log is rewritten. The tick in a batch's first answer is not the one that it counts in.
 
 **What is left.** Once the guess's first batch is due to leave the log, which takes 15 minutes by default, at `--max-log-size`, on a full disk or across a reboot, the batches stay where they are, and the first attempt's behaviour holds. `a_guess_that_outlasts_the_retention_lets_old_batches_go_and_is_a_loss_if_it_was_behind` shows that.
-`batches_keep_their_distance_after_a_guess_that_can_no_longer_be_undone` shows the pile that is then left, and is expected to fail.
+
+**The pile is gone too.** Batches that share such a tick are [dated by the true time](../dated-batches.md), and are late where the guess has already stamped batches for that time.
+See `batches_keep_their_distance_after_a_guess_that_can_no_longer_be_undone` and `steady_input_is_no_surge_after_a_guess_that_was_ahead_and_can_no_longer_be_undone`.
