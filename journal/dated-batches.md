@@ -42,6 +42,26 @@ in every pane, and so new types all through the checkpoint. For a rule with two 
 Bounds are enough, since the dates say which batches between them count. A pane holds the first position in it *or in any later pane*,
 which an insertion never changes. Only a rule whose every window has an offset needs more, and one number does it: the last backdated batch.
 
+## What it costs
+
+A site's processor time in seconds for a million records, with 3 rules over a million keys, 150,000 records a second in batches of 1,500, for 25 s.
+They are release builds on four cores of a busy machine, run alternately, and every alert's value was exact. The new build, 2df5c684, also has the list of sources.
+
+| | Runs | Against the median of b222729a |
+|---|---|--:|
+| b222729a | 1.373, 1.245, 1.357 | |
+| No batch is backdated | 1.403, 1.400, 1.371 | +3% |
+| The same from eight named sources | 1.464, 1.477 | +8% |
+| The same, and every batch is 5 s old | 1.619, 1.619 | +19% |
+
+So backdating by itself costs a tenth, and only while it lasts. That is why a batch under 2 s old counts as new: steady input stays on the path of the pane that is growing.
+
+## How it is checked
+
+The oracle keeps each backdated batch whole, apart from its sums by tick, and works out when that enters and leaves each window. `safezone-lab sim --backlogs` holds batches back around crossings
+and faults. Its first seeds failed for a true reason: a backlog that was older than a short rule's window made that rule UNCERTAIN for `late_records`, by a leftover of the rules' ages.
+The black-box check needed the dates too, since a batch that it retries through an outage is now backdated.
+
 ## What went
 
 The age of each record in the log and in `Batch`, the classes of stale records and a copy of every track for each class, each rule's greatest age,

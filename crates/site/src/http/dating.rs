@@ -174,6 +174,22 @@ mod tests {
     }
 
     #[test]
+    fn a_line_of_haproxy_or_envoy_is_as_old_as_the_end_of_its_request() {
+        let haproxy = r#"1.2.3.4:5 [15/Jan/2027:07:58:55.000 +0000] fe be/a 0/0/0/-1/MS 504 1 - - sH-- 1/1/0/0/0 0/0 "GET / HTTP/1.1""#;
+        let envoy = r#"[2027-01-15T07:58:55.000Z] "GET / HTTP/1.1" 504 UT 0 1 MS - "-" "-" "-" "-" "-""#;
+        let decoders = Decoders::new(RuleSet::parse(MINUTE).unwrap().into(), Limits::default());
+        for (format, line) in [("haproxy_raw", haproxy), ("envoy", envoy)] {
+            for (ms, late) in [("65000", 0), ("3", 1), ("-1", 1)] {
+                let (format, body) = (format.parse().unwrap(), line.replace("MS", ms) + "\n");
+                let decoder = decoders.get(Times::All, None);
+                let mut decoded = decoder.decode_log(&format, Encoding::Identity, body.as_bytes()).unwrap();
+                nameless(Some(true)).apply(&mut decoded, &decoders.rules, NOW, NOW.unix_ms);
+                assert_eq!((decoded.flaws.late, decoded.flaws.unreadable), (late, 0), "{body}");
+            }
+        }
+    }
+
+    #[test]
     fn a_written_max_age_judges_each_record_by_its_text() {
         let config = format!("time_field = 'time'\nmax_age = '30s'\n{MINUTE}");
         assert_eq!(take_aged(&config, nameless(None), &[31, 20, 30]), (2, 1, Some(20)));
