@@ -90,7 +90,7 @@ impl Evidence {
                 (None, None) => (status.to_owned(), String::new()),
             };
         let is_waiting = change.incident.is_some_and(|incident| match incident.phase {
-            Phase::Open | Phase::Unknown => decision.is_some_and(|it| !it.across),
+            Phase::Open => decision.is_some_and(|it| !it.across),
             Phase::Held => true,
             Phase::Ended => false,
         });

@@ -29,11 +29,10 @@ impl Eq for Incident {}
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// It is going on.
+    #[serde(alias = "unknown")]
     Open,
     /// It is over as far as can be seen, and waits for sites that cannot be. A new failure elsewhere replaces it.
     Held,
-    /// The store has gone backward, so it may have ended long ago. It must not page anew.
-    Unknown,
     /// It is over. Only the change that ends it has this phase.
     Ended,
 }

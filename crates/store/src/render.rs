@@ -68,7 +68,6 @@ pub(crate) fn incident(
         phase: match incident.phase {
             Phase::Open => json::Phase::Open,
             Phase::Held => json::Phase::Held,
-            Phase::Unknown => json::Phase::Unknown,
             Phase::Ended => json::Phase::Ended,
         },
         value: incident.value,

@@ -194,7 +194,6 @@ impl Reconciler<'_> {
         {
             let mut heir = self.start(index, names, scope);
             heir.monitor_mut().succeed(now, former.monitor(), change.changes_nothing(), may_stand);
-            heir.monitor_mut().note_newcomers(now, &change);
             inherit_notes(&mut heir, &former, old_scope);
             return heir;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Scope;
 use super::prover::Source;
-use crate::{Caveat, Cut, Inputs, Now, Reason, SiteId, Tick};
+use crate::{Caveat, Cut, GapKind, Gaps, Inputs, Now, Reason, SiteId, Tick};
 
 /// The answers that have come for one tick. It is a cut once every present site but the latecomers has sent its part.
 #[derive(Clone, Debug)]
@@ -131,6 +131,13 @@ pub(super) fn source_of<'a>(
     }
     let excluded = scope.excluded.iter().copied().filter(is_left_out).collect();
     (Source::Cut(Arc::new(Cut { tick, fleet_version: scope.fleet.version, inputs, excluded })), flaw)
+}
+
+/// See [`Round::holes`](super::prover::Round::holes).
+pub(super) fn holes_in<'a>(parts: impl Iterator<Item = (SiteId, &'a Gaps)>) -> Vec<(SiteId, Gaps)> {
+    let holes =
+        |gaps: &Gaps| Gaps::from_iter(gaps.iter().filter(|it| it.cause.kind() == GapKind::Refused).cloned());
+    parts.map(|(site, gaps)| (site, holes(gaps))).filter(|(_, holes)| !holes.is_empty()).collect()
 }
 
 /// Ingest keeps honest sums far from overflow. Wrapping only stops a dishonest site from crashing the leader.

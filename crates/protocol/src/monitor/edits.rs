@@ -15,8 +15,6 @@ pub(crate) struct Regrouping {
     pub stay: Vec<SiteId>,
     pub added: Vec<SiteId>,
     pub removed: Vec<SiteId>,
-    /// The added sites that are known to be new. A store that lacks an edit may only be getting its members back.
-    pub newcomers: Vec<SiteId>,
     /// Whether it only adds sites that are new to the fleet. Those count from the next judged tick, which spares the others
     /// a cut. Any other change is cut at once, so that an alert moves with its site.
     pub only_grows: bool,
@@ -31,9 +29,7 @@ impl Regrouping {
         let removed: Vec<_> = old.members.iter().copied().filter(|site| !is_in(new, site)).collect();
         let is_new = |site: &SiteId| site.index() >= old.fleet.sites.len();
         let only_grows = removed.is_empty() && added.iter().all(is_new);
-        let knows_fleet = !old.present.is_empty() && old.site_ahead().is_none();
-        let newcomers = added.iter().copied().filter(|site| knows_fleet && is_new(site)).collect();
-        Self { stay, added, removed, newcomers, only_grows, session }
+        Self { stay, added, removed, only_grows, session }
     }
 
     pub fn changes_nothing(&self) -> bool {
@@ -83,16 +79,10 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.subject.watched_since = self.subject.watched_since.max(tick);
     }
 
-    /// No total lacks a part of the sites that an edit has brought into the fleet.
-    pub fn note_newcomers(&mut self, now: Now, change: &Regrouping) {
-        self.stand_ins.note_newcomers(&change.newcomers, now.tick());
-    }
-
     /// Goes on over the sites of `scope`. The statuses stand for as long as they would have, and the next judged tick is
     /// over the new sites. Until now the value was that of others, so no wait is dated back.
     pub fn regroup(&mut self, now: Now, change: &Regrouping, scope: &Scope) {
         self.start_no_wait_before(scope.fleet.regrouped.clamp(now.tick() - 1, now.tick()));
-        self.note_newcomers(now, change);
         self.prover.regroup(now, change, scope);
         self.needs = self.find_needs(scope);
     }

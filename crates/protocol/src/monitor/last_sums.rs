@@ -1,7 +1,7 @@
 //! What a leader has last heard of each site's sums, for the next leader or an edited rule.
 //!
 //! Without it, a missing site might have any part of a value. Its absence could then page, it would hold every incident, and no
-//! outage could page until it counted as dead. It is only ever a stand-in, so no status is wrong if it is old or lost.
+//! outage could page until it counted as dead. It is only ever a guess, so no status is wrong if it is old or lost.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,16 +9,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::never_heard::NeverHeard;
-use super::stand_ins::{LastWord, Rows, may_fire_on_silence};
-use super::{Monitor, Prover};
+use super::pages::LastWord;
+use super::rows::Rows;
+use super::{Monitor, Prover, may_fire_on_silence};
 use crate::timing::ABSENCE_TICKS;
 use crate::{Gaps, LogId, Now, SiteId, Tick};
 
 /// What all rules together may take in the store. A site takes about 20 bytes, or as many for each key.
 const STORED_BYTES: usize = 256 << 10;
 
-/// No stand-in is of more rows of sums than this, nor are the sites at hand of all rules together.
+/// No last word is of more rows of sums than this, nor are the sites at hand of all rules together.
 const ROWS_MAX: usize = 10_000;
 
 /// The store has room for no more rows than this, so no more of the absent sites' are taken down.
@@ -41,6 +41,7 @@ struct Word {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Details {
     floors: Rows<f64>,
+    /// Not used any more.
     with_refused: Option<Rows>,
     earlier: Rows,
 }
@@ -54,14 +55,14 @@ enum Entry {
     BareAtHand(Tick, Vec<Word>),
     /// The sites that had so few keys at that tick that they pushed them all.
     Small(Tick, Vec<SiteId>),
-    /// The stand-in of a site that has been absent since that tick.
+    /// The last word of a site that has been absent since that tick.
     Absent(Tick, Box<(Word, Details)>),
     /// The newest sums of the sites that were at hand at that tick. Any of them may be lost with the leader.
     AtHand(Tick, Vec<(Word, Details)>),
     /// What the sums [add up](Monitor::digest_of_records), and the length of each one's window.
     Windows(u64, Vec<u64>),
-    /// The members that no leader had heard by that tick.
-    NeverHeard(Tick, NeverHeard),
+    /// Not used any more.
+    NeverHeard(Tick, BTreeMap<SiteId, Tick>),
     /// The names of the silent keys that an absent site may be the only one to know.
     Names(SiteId, Vec<Vec<u8>>),
 }
@@ -94,16 +95,16 @@ pub(crate) struct LastSums {
 impl Word {
     fn of(site: SiteId, word: &LastWord, tick: Tick) -> (Self, Details) {
         let (age, totals_after) = (tick.since(word.tick), word.totals_tick.since(word.tick));
-        let LastWord { sums, totals, may_lack_keys, floors, with_refused, earlier, .. } = word.clone();
+        let LastWord { sums, totals, may_lack_keys, floors, earlier, .. } = word.clone();
         (
             Self { site, age, sums, totals, totals_after, may_lack_keys },
-            Details { floors, with_refused, earlier },
+            Details { floors, with_refused: None, earlier },
         )
     }
 
     fn recall(&self, details: &Details, tick: Tick, log: LogId) -> LastWord {
         let Self { age, sums, totals, totals_after, may_lack_keys, .. } = self.clone();
-        let Details { floors, with_refused, earlier } = details.clone();
+        let Details { floors, earlier, .. } = details.clone();
         let (tick, gaps) = (tick - age, Gaps::default());
         let totals_tick = Tick(tick.0.saturating_add(totals_after));
         LastWord {
@@ -111,14 +112,12 @@ impl Word {
             log,
             gaps,
             sums,
-            with_refused,
             totals,
             totals_tick,
             may_lack_keys,
             floors,
             earlier,
             is_of_some_keys: false,
-            may_be_outdated: true,
         }
     }
 }
@@ -213,7 +212,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// Whether what the store has is outdated, since this was last asked.
     pub fn take_news_of_sums(&mut self) -> bool {
-        self.stand_ins.take_news()
+        self.absences.words.take_news()
     }
 
     /// Adds what it knows to `all`, which must have its names by now.
@@ -221,25 +220,23 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let (rule, tick) = (&**self.rule(), now.tick());
         all.first.extend(may_fire_on_silence(rule).then(|| self.digest_of_sums()));
         let entries = all.entries.entry(self.digest_of_sums()).or_default();
-        // A stand-in does not age during an incident, and may be all that knows of a key which waits to fire.
+        // A last word does not age during an incident, and may be all that knows of a key which waits to fire.
         let has_alert = LazyCell::new(|| self.keys.alerts().any(|(_, it)| !it.alert.is_calm()));
         let named = BTreeSet::from_iter(entries.iter().filter_map(Entry::names).map(|(site, _)| site));
-        for (site, it) in self.stand_ins.iter() {
-            let rows = rows_in(&it.word);
+        let words = &self.absences.words;
+        for (site, word, since) in words.iter() {
+            let (rows, counts) =
+                (rows_in(word), tick < since + rule.span_ticks().max(rule.unseen_for_ticks()));
             if rows <= ROWS_MAX.min(ABSENT_ROWS_MAX - all.absent_rows)
-                && (it.counts_at(rule, tick) || named.contains(&site) || *has_alert)
+                && (counts || named.contains(&site) || *has_alert)
             {
                 all.absent_rows += rows;
-                entries.push(Entry::Absent(it.since, Box::new(Word::of(site, &it.word, it.since))));
+                entries.push(Entry::Absent(since, Box::new(Word::of(site, word, since))));
             }
         }
-        if may_fire_on_silence(rule) && !self.stand_ins.never_heard.is_empty() {
-            entries.push(Entry::NeverHeard(tick, self.stand_ins.never_heard.clone()));
-        }
-        let recalled = self.stand_ins.recalled().map(|(site, word)| (site, word.clone()));
+        let recalled = words.recalled().map(|(site, word)| (site, word.clone()));
         let newest = self.prover.newest_words(ROWS_MAX.saturating_sub(all.rows_at_hand)).into_iter();
-        let newest =
-            newest.filter_map(|(site, word)| Some((site, self.stand_ins.to_store(rule, site, word, tick)?)));
+        let newest = newest.filter_map(|(site, word)| Some((site, words.filled(rule, site, word)?)));
         let by_site = BTreeMap::from_iter(recalled.chain(newest));
         all.rows_at_hand += by_site.values().map(rows_in).sum::<usize>();
         entries
@@ -262,21 +259,20 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 Entry::Absent(since, both) => {
                     let (since, (word, details)) = ((*since).min(now.tick()), &**both);
                     let last = recall(word, details, since);
-                    self.stand_ins.add(self.subject.names.rule(), word.site, last, since);
+                    self.absences.words.add(self.subject.names.rule(), word.site, last, since);
                 }
                 Entry::Small(..)
                 | Entry::Names(..)
                 | Entry::Windows(..)
+                | Entry::NeverHeard(..)
                 | Entry::BareAbsent(..)
                 | Entry::BareAtHand(..) => {}
                 // After a long stop, or in a backup, these say too little of what a site has now.
-                Entry::AtHand(tick, _) | Entry::NeverHeard(tick, _)
-                    if now.tick().0.abs_diff(tick.0) >= ABSENCE_TICKS => {}
-                Entry::NeverHeard(_, sites) => self.stand_ins.never_heard.clone_from(sites),
+                Entry::AtHand(tick, _) if now.tick().0.abs_diff(tick.0) >= ABSENCE_TICKS => {}
                 Entry::AtHand(tick, words) => {
                     for (word, details) in words {
                         let last = recall(word, details, (*tick).min(now.tick()));
-                        self.stand_ins.recall(word.site, last);
+                        self.absences.words.recall(word.site, last);
                     }
                 }
             }

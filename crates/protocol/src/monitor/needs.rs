@@ -44,11 +44,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// The first tick at which a cut of all alerts would do, unless the open keys must be cut first.
     fn next_whole_cut(&self, cover: &Cover, scope: &Scope) -> Option<Tick> {
-        let judged = self
-            .keys
-            .alerts()
-            .map(|(_, watch)| watch.next_cut_from())
-            .chain(self.latest.iter().map(|it| it.tick));
+        let judged =
+            self.keys.alerts().map(|(_, watch)| watch.judged).chain(self.latest.iter().map(|it| it.tick));
         // A cut that was only put off can be had again at once. See the plan `put-off-finding-waits-for-a-later-tick`.
         let was_put_off = !scope.missing.is_empty() && self.latest.as_ref().is_some_and(|it| it.is_put_off);
         let from = judged.fold(cover.tick + u64::from(cover.flaw.is_some() && !was_put_off), Tick::max);

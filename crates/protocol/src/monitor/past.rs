@@ -120,6 +120,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Earlier leaders have judged its alerts through this tick.
     pub fn go_on_from(&mut self, watermark: Tick) {
         self.past = Past::Judged(watermark);
+        self.absences.go_on_from(watermark);
     }
 
     /// The store has lost what became of its alerts until this tick. None is SAFE until it has been back for `keep_firing_for`.

@@ -1,15 +1,14 @@
 //! Keeping open incidents true: which sites are failing now, and the value that clients were last told.
 //!
-//! A review goes by each site's newest sums or floors, which cost no message and are of different ticks. So it decides no status.
+//! A review goes by each site's newest sums, which cost no message and are of different ticks. So it decides no status.
 
 use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 
-use super::evidence::{failing, parts_of};
+use super::evidence::{failing, fires_on_silence};
 use super::prover::Parts;
-use super::{Monitor, Prover, Scope, Slot, add_up, stand_ins};
-use crate::store::Blame;
+use super::{Monitor, Prover, Scope, Slot, add_up};
 use crate::{SiteId, TICK_MS, Tick};
 
 /// A round compares about so many sites' sums, if every key has records at every site.
@@ -49,11 +48,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if slots.is_empty() {
             return;
         }
-        let rule = self.rule().clone();
-        let gaps = scope.gaps(self.subject.index, &rule, round);
-        let is_seen = |site: SiteId| scope.missing_since(site).is_none() && !gaps.contains_key(&site);
         let mut newest = BTreeMap::from_iter(self.prover.newest_parts(&slots));
-        let (mut restated, is_silent) = (0, stand_ins::fires_on_silence(&rule));
+        let (mut restated, is_silent) = (0, fires_on_silence(self.rule()));
         for slot in slots {
             if restated == RESTATED_MAX {
                 self.reviews.next = Some(slot);
@@ -62,24 +58,20 @@ impl<P: Prover + ?Sized> Monitor<P> {
             let parts = newest.remove(&slot);
             let (value, failing) =
                 parts.as_ref().and_then(|it| compare(self.keys.rules.of(slot), it)).unzip();
-            let by_floors = || Some(parts_of(self.prover.excesses(slot))).filter(|it| !it.is_empty());
-            // No site can hide the failure of such a rule by going dark.
-            let failing = if is_silent { None } else { failing.unwrap_or_else(by_floors) };
             let mut watch = self.keys.watch(slot, None);
             // A key that floors prove, or that fails everywhere, is restated only for its value.
-            if let Some(failing) = failing
-                && watch.alert.note_failing(&failing, is_seen)
-                && parts.is_some_and(|parts| failing.len() < parts.len())
+            if let Some((failing, parts)) = failing.flatten().zip(parts).filter(|_| !is_silent)
+                && failing.len() < parts.len()
             {
-                watch.note_new_blame();
+                watch.note_failing(&failing);
             }
             restated += usize::from(watch.refresh_if_stale(round, value));
         }
     }
 }
 
-/// The value of some sites' sums. If that is across, also the sites that are so by themselves, each with its part.
-fn compare(rule: &Rule, parts: &Parts) -> Option<(f64, Option<Vec<Blame>>)> {
+/// The value of some sites' sums. If that is across, also the sites that are so by themselves.
+fn compare(rule: &Rule, parts: &Parts) -> Option<(f64, Option<Vec<SiteId>>)> {
     let (condition, by_site) = (&rule.condition, parts.iter().map(|(site, sums)| (*site, &sums[..])));
     let value = condition.estimate(&add_up(condition.dims(), by_site.clone().map(|(_, sums)| sums)))?;
     Some((value, condition.limit.is_across(value).then(|| failing(condition, &by_site.collect()))))

@@ -1,27 +1,25 @@
 //! Taking in a prover's rounds: what each can be used for, and what its sums lack.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
-use super::alert::Uncounted;
 use super::past::Unjudged;
-use super::presumed::{Absences, Absent, Lack};
 use super::prover::{Round, Source};
-use super::scope::Return;
 use super::slices::Work;
 use super::watch::Basis;
 use super::watches::Mark;
 use super::{Cover, Monitor, Prover, Scope, lacks_sums};
 use crate::timing::PROMISE_MS;
-use crate::{Caveat, Gap, Gaps, Now, Reason, SiteId, TICK_MS, Tick};
+use crate::{Caveat, GapKind, Gaps, Now, Reason, SiteId, TICK_MS, Tick};
 
 impl<P: Prover + ?Sized> Monitor<P> {
-    /// Whether its findings are put off, since sites are about to return that nothing stands in for. The leader has a
+    /// Whether its findings are put off, since sites are about to return that have left no last word. The leader has a
     /// site's sums for only a few of its keys.
     pub(super) fn awaits_returns(&self, now: Now, scope: &Scope) -> bool {
-        let has_stand_in =
-            |site: &SiteId| self.stand_ins.of(*site).is_some_and(|it| it.is_fresh_at(now.tick()));
-        scope.is_healing(now) && (self.rule().is_keyed() || !scope.missing.iter().all(has_stand_in))
+        let is_fresh = |since: Tick| now.tick() < since + self.rule().unseen_for_ticks();
+        let has_word =
+            |site: &SiteId| self.absences.words.of(*site).is_some_and(|(_, since)| is_fresh(since));
+        scope.is_healing(now) && (self.rule().is_keyed() || !scope.missing.iter().all(has_word))
     }
 
     /// What its sites put in doubt, and what they keep it from seeing.
@@ -56,7 +54,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             }
         }
         if scope.members.is_empty() && scope.site_ahead().is_none() {
-            self.keys.change_all(|_, watch| watch.alert.end(ended, &Uncounted::default()));
+            self.keys.change_all(|_, watch| watch.alert.end());
         }
         if doubt.is_some() {
             self.cover.iter_mut().for_each(|cover| cover.flaw.clone_from(&doubt));
@@ -68,11 +66,20 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     pub(super) fn take_last_words(&mut self, now: Now, scope: &Scope) {
-        for (site, word) in self.prover.take_last_words() {
-            if !(scope.was_returning(site, word.tick) && self.stand_ins.keep_from_before_return(site, &word))
-            {
-                self.stand_ins.add(self.subject.names.rule(), site, word, now.tick());
-            }
+        let gaps =
+            LazyCell::new(|| scope.gaps(self.subject.index, self.subject.names.rule(), now.tick() - 1));
+        for (site, mut word) in self.prover.take_last_words() {
+            // A site may learn of a hole only after it has begun, and its last word then lacks that part too.
+            let is_unaware = word.gaps.iter().all(|gap| gap.cause.kind() != GapKind::Refused);
+            let holes = gaps.get(&site).filter(|_| is_unaware).into_iter().flat_map(Gaps::iter);
+            word.gaps.extend(
+                holes
+                    .filter(|it| {
+                        it.cause.kind() == GapKind::Refused && (Tick(1)..=word.tick).contains(&it.from)
+                    })
+                    .cloned(),
+            );
+            self.absences.words.add(self.subject.names.rule(), site, word, now.tick());
         }
     }
 
@@ -118,13 +125,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 && tick >= subject.watched_since
                 && has_its_sites,
             unjudged: self.past.cause(),
-            unheard: self.past.unheard(scope),
+            has_unheard_sites: !self.past.unheard(scope).is_empty(),
             crowded: Default::default(),
-            returning: scope.returning(now, tick),
-            store_lacks: self.store_lacks(scope),
+            store_lacks_edit: self.store_lacks(scope).is_some(),
+            is_barred: scope.rests_on_lost_edit(self.rule()) || scope.lacks_some_past(self.rule(), tick),
         };
         if round.is_of_all_keys {
-            self.stand_ins.note_round(tick);
+            self.absences.words.note_round(tick);
             self.extend_cover(now, &round, basis.flaw.clone());
         }
         if !matches!(round.source, Source::Past) {
@@ -140,115 +147,58 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 _ => self.latest = Some(basis.clone()),
             }
         }
-        self.keys.begin(&mut round, &basis);
+        self.follow_absences(&round, &basis, scope);
+        let has_met_all = round.is_of_all_keys && !is_void && !scope.present.is_empty();
+        self.keys.begin(&mut round, &basis, has_met_all.then_some(self.absences.serial()));
         Work::judging(round, basis)
     }
 
-    /// Has the alerts take in a round's findings, with stand-ins for what those lack.
-    pub(super) fn judge(&mut self, round: &mut Round, basis: &Basis, scope: &Scope) {
-        let Self { subject, keys, prover, stand_ins, .. } = self;
-        let (rule, tick) = (&**subject.names.rule(), round.tick);
-        let at_hand = match &round.source {
-            Source::Cut(cut) => cut.inputs.iter().map(|inputs| inputs.site).collect(),
-            _ => scope.present.clone(),
-        };
-        let mut gaps = scope.gaps(subject.index, rule, tick);
+    /// The sites that a round has, and the gaps in their sums.
+    fn attendance(&self, round: &Round, scope: &Scope) -> (Vec<SiteId>, BTreeMap<SiteId, Gaps>) {
+        let mut gaps = scope.gaps(self.subject.index, self.rule(), round.tick);
+        let inputs = if let Source::Cut(cut) = &round.source { Some(&cut.inputs) } else { None };
         // A cut that is judged again may be from before a site's gap began.
-        for inputs in basis.cut.iter().flat_map(|cut| &cut.inputs) {
-            let word = stand_ins
-                .of(inputs.site)
-                .map(|it| &it.word)
-                .filter(|word| word.log == inputs.log && tick <= word.tick);
+        for inputs in inputs.into_iter().flatten() {
+            let word = self.absences.words.of(inputs.site).map(|(word, _)| word);
+            let word = word.filter(|word| word.log == inputs.log && round.tick <= word.tick);
             gaps.extend(word.map(|word| (inputs.site, word.gaps.clone())));
         }
-        let lack = |&site: &SiteId| match at_hand.binary_search(&site) {
-            Ok(_) => Some((site, Lack::Gaps(gaps.remove(&site)?))),
-            Err(_) if scope.excluded.binary_search(&site).is_ok() => None,
-            Err(_) => Some((site, Lack::Missing(scope.missing_since(site).unwrap_or(tick)))),
-        };
-        let lacks = BTreeMap::from_iter(scope.members.iter().filter_map(lack));
-        for (site, _) in lacks.iter().filter(|(_, lack)| matches!(lack, Lack::Gaps(_))) {
-            stand_ins.take_back(*site, tick);
+        for (site, holes) in &round.holes {
+            let gaps = gaps.entry(*site).or_default();
+            gaps.retain(|gap| !holes.has(&gap.cause));
+            gaps.extend(holes.iter().cloned());
         }
-        stand_ins.never_heard.follow(scope, basis.cut.as_deref());
-        let lost_since = |(&site, lack): (&SiteId, &Lack)| match lack {
-            Lack::Missing(since) => Some((site, scope.departure(site).map_or(*since, |it| it.missed))),
-            Lack::Gaps(_) if stand_ins.of(site).is_some() => None,
-            Lack::Gaps(gaps) => Some((site, gaps.iter().find(|it| it.cause == Caveat::LostInput)?.through)),
-        };
-        let excused = scope.excluded.iter().filter(|site| at_hand.binary_search(site).is_err());
-        let excused =
-            BTreeMap::from_iter(excused.filter_map(|&it| Some((it, scope.excused_departure(it, tick)?))));
-        let left = excused.iter().map(|(site, departure)| (*site, departure.missed));
-        stand_ins.use_recalled(rule, lacks.iter().filter_map(lost_since).chain(left).collect());
-        // A site that is back may leave again before it has sent any sums. See the plan `brief-return-loses-a-stand-in`.
+        (inputs.map_or_else(|| scope.present.clone(), |all| all.iter().map(|it| it.site).collect()), gaps)
+    }
+
+    fn follow_absences(&mut self, round: &Round, basis: &Basis, scope: &Scope) {
+        let ((at_hand, gaps), rule) = (self.attendance(round, scope), &**self.subject.names.rule());
         // A keyed rule's prover keeps a site's sums only from a round of all keys.
-        let has_sums = basis.cut.is_some() || (rule.is_keyed() && !basis.is_void && !lacks_sums(&round.flaw));
-        if has_sums && (round.is_of_all_keys || !rule.is_keyed()) {
-            let is_returning = |site| basis.returning.binary_search_by_key(&site, |it| it.site).is_ok();
-            stand_ins.retain(
-                rule,
-                tick,
-                |site, stand_in| {
-                    lacks.contains_key(&site)
-                        || excused.contains_key(&site)
-                        // Its silent keys are owed their pages if it outstays its leave.
-                        || (rule.key_limits.forget_after_ticks > 0
-                            && scope.excluded.binary_search(&site).is_ok())
-                        || tick <= stand_in.word.tick
-                        || (at_hand.binary_search(&site).is_ok() && !prover.has_sums_of(site))
-                },
-                is_returning,
-            );
-        }
-        let absent = |(site, lack)| {
-            let departure = scope.departure(site).or(excused.get(&site).copied());
-            Absent::new(rule, tick, site, lack, departure, stand_ins.of(site))
+        let has_sums = match rule.is_keyed() {
+            true => {
+                round.is_of_all_keys && (basis.cut.is_some() || !(basis.is_void || lacks_sums(&round.flaw)))
+            }
+            false => basis.cut.is_some(),
         };
+        let has_sums_of = |site| self.prover.has_sums_of(site);
+        self.absences.follow((rule, scope, round.tick), &at_hand, &gaps, has_sums.then_some(&has_sums_of));
+    }
+
+    /// Has the alerts take in a round's findings, with the last words of the sites that those lack.
+    pub(super) fn judge(&mut self, round: &mut Round, basis: &Basis, scope: &Scope) {
+        let (at_hand, gaps) = self.attendance(round, scope);
+        let Self { subject, keys, prover, absences, .. } = self;
+        let rule = &**subject.names.rule();
         let slots = Vec::from_iter(round.findings.iter().map(|(slot, _)| *slot));
         let part_of =
             |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
-        let lease_ticks = subject.lease_ms / TICK_MS;
-        // Shippers get a lease to send what they have kept meanwhile.
-        let downtime = |&Return { site, tick: through, was_missing, .. }: &Return| {
-            // The stand-in from its absence is in force until a round has had all its sums. That fills its unseen gaps in any case.
-            let is_seen =
-                lacks.get(&site).is_none_or(|it| matches!(it, Lack::Gaps(gaps) if !gaps.has_unseen()));
-            let stand_in = stand_ins
-                .before_refilling(site, tick)
-                .or(stand_ins.of(site).filter(|_| was_missing && is_seen));
-            let stand_in = stand_in.filter(|_| tick < through + lease_ticks)?;
-            let gap = Gap {
-                from: stand_in.word.tick.max(stand_in.since - lease_ticks).min(through),
-                ..Gap::up_to(Caveat::InputBlocked, through)
-            };
-            Some((site, Gaps::from_iter([gap]), stand_in))
-        };
-        let downtimes = Rc::<[_]>::from_iter(scope.restarts().filter_map(downtime));
-        let absences_of = |lacks: BTreeMap<SiteId, Lack>, restarted: &[&Return]| {
-            let sites = lacks.into_iter().filter_map(absent).collect();
-            let mut absences = Absences::new(rule, (tick, lease_ticks), sites, &at_hand, &part_of);
-            absences.restarted =
-                restarted.iter().filter_map(|it| Some((**it, stand_ins.before_return(it.site)?))).collect();
-            absences.given_up = stand_ins.never_heard.given_up_at(tick).collect();
-            absences.downtimes = downtimes.clone();
-            absences.are_all_refilling =
-                at_hand.iter().all(|it| stand_ins.before_refilling(*it, tick).is_some());
-            absences
-        };
-        let (back_from_leave, restarted): (Vec<_>, Vec<_>) =
-            basis.returning.iter().partition(|it| scope.was_excused(it));
-        let with_excused = (excused.len() + back_from_leave.len() > 0).then(|| {
-            let away = excused.iter().map(|(site, departure)| (*site, Lack::Missing(departure.missed)));
-            absences_of(lacks.clone().into_iter().chain(away).collect(), &back_from_leave)
-        });
-        let absences = absences_of(lacks, &restarted);
+        let lacks = absences.lacks((rule, scope, round.tick), &at_hand, &gaps, &part_of);
         for (slot, _) in round.findings.iter().filter(|_| rule.has_own_limits()) {
             if !keys.has_alert(*slot) {
                 keys.rules.note(*slot, prover.key(*slot));
             }
         }
-        keys.take(round, basis, (&absences, with_excused.as_ref()), |slot| prover.id_of(slot));
+        keys.take(round, basis, &lacks, |slot| prover.id_of(slot));
     }
 
     /// A time with no round is a gap if it is longer than a failover, and a `for` could have run out in it.
@@ -257,7 +207,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let for_ms = subject.names.rule().for_ms;
         let usual = for_ms.min(subject.lease_ms).max(PROMISE_MS) / TICK_MS + subject.cadence.interval;
         past.advance(round.tick, round.is_of_all_keys, scope, |last| {
-            let waits = keys.alerts().filter_map(|(_, watch)| watch.alert.state().pending_since());
+            let waits = keys.alerts().filter_map(|(_, watch)| watch.alert.pending_since());
             for_ms > 0
                 && round.tick.since(last) > usual
                 && round.tick.since(waits.fold(last, Tick::min)) >= for_ms / TICK_MS

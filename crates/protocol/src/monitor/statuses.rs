@@ -4,15 +4,16 @@ use std::cell::LazyCell;
 
 use super::KEY_COST;
 use super::Validity;
-use super::keys::EXPLAINED_LATE;
 use super::watch::Watch;
-use super::watches::Mark;
-use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums, stand_ins};
+use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums};
 use crate::timing::{BEAT_TICKS, PATIENCE_MS};
 use crate::{Now, Reason, Status, TICK_MS};
 
 /// The statuses wait no longer than this for a cut that is not void: the longest beat, and a query.
 const MAX_HOLD_MS: u64 = BEAT_TICKS * TICK_MS + 2 * PATIENCE_MS;
+
+/// A slice of so many keys has as many movers as one cut gets.
+const EXPLAINED_KEYS: usize = 1_024;
 
 /// All that a key's status depends on besides its own watch. Only when this changes is every key looked at.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -53,26 +54,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
             && self.summary.as_ref().is_none_or(|old| old.is_whole && self.validity.is_some_and(has_time))
     }
 
-    /// Finds the movers of some keys that opened in a storm, when there was no time for that.
-    fn catch_up_on_movers(&mut self, scope: &Scope) {
-        let Some(cut) = self.latest.as_ref().and_then(|it| it.cut.as_ref()) else { return };
-        let unexplained = |(slot, watch): (Slot, &Watch)| Some((slot, watch.unexplained(cut)?));
-        let mut due =
-            Vec::from_iter(self.keys.marked(Mark::Unexplained).filter_map(unexplained).take(EXPLAINED_LATE));
-        let decisions = due.iter_mut().map(|(slot, decision)| (*slot, decision)).collect();
-        for (slot, blames) in self.prover.explain(decisions, scope) {
-            let sums = |site| self.stand_ins.of(site)?.word.sums.get(self.prover.id_of(slot));
-            let unheard = scope.missing.iter().copied().filter(|site| sums(*site).is_none());
-            let last_heard = unheard.filter_map(|site| Some((site, scope.departure(site)?.heard)));
-            self.keys.watch(slot, None).alert.blame_late(blames, last_heard);
-        }
-    }
-
     /// Finds the keys that may have news.
     pub(super) fn begin_publishing(&mut self, now: Now, scope: &Scope) -> Publishing {
-        if self.rule().is_keyed() && !stand_ins::fires_on_silence(self.rule()) {
-            self.catch_up_on_movers(scope);
-        }
         self.review(scope);
         if self.doubt.is_some() && self.rule().is_keyed() {
             self.keys.limit_lingering();
@@ -97,14 +80,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let can_wait = progress.can_wait;
         let is_held = |watch: &Watch| can_wait && lacks_sums(&watch.flaw) && watch.last_cut().is_none();
         let (names, round, watches) = (&self.subject.names, self.keys.round(), self.keys.watches_mut());
-        let (mut touched, mut opened, mut statuses) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut touched, mut statuses) = (Vec::new(), Vec::new());
         while changes.cost < end
             && let Some(slot) = progress.touched.next()
         {
             touched.push(slot);
             changes.cost += 1;
             let Some(mut watch) = watches.publishing(slot).filter(|watch| !is_held(watch)) else { continue };
-            opened.extend(watch.has_just_opened().then_some(slot));
             if let Some(verdict) = watch.publish(names.rule(), self.blindness.as_ref(), scope) {
                 let is_certain = !matches!(verdict.status, Status::Uncertain { .. });
                 assert!(
@@ -116,13 +98,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
             }
         }
         let decisions = statuses.iter_mut().filter_map(|(slot, it)| Some((*slot, it.status.decision_mut()?)));
-        let blames = self.prover.explain(decisions.filter(|_| !progress.has_explained).collect(), scope);
-        progress.has_explained |= !blames.is_empty() && self.prover.slice() >= EXPLAINED_LATE;
-        for (slot, blames) in blames {
-            let Some(mut watch) = watches.publishing(slot) else { continue };
-            if opened.binary_search(&slot).is_ok() {
-                watch.alert.blame(blames);
-            }
+        let has_explained =
+            self.prover.explain(decisions.filter(|_| !progress.has_explained).collect(), scope);
+        progress.has_explained |= has_explained && self.prover.slice() >= EXPLAINED_KEYS;
+        for (slot, decision) in statuses
+            .iter()
+            .filter_map(|(slot, it)| Some((*slot, it.status.decision().filter(|it| it.across)?)))
+        {
+            watches.publishing(slot).into_iter().for_each(|mut watch| watch.note_movers(&decision.movers));
         }
         let mut statuses = statuses.into_iter().peekable();
         changes.statuses.reserve(statuses.len());
@@ -146,7 +129,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                     .is_none_or(|it| it.waits_through().is_none() || it.pending_since() >= Some(round))
                 {
                     let rounds = if names.rule().is_keyed() { 2 } else { 0 };
-                    self.stand_ins.note_change(round + rounds * self.subject.cadence.interval);
+                    self.absences.words.note_change(round + rounds * self.subject.cadence.interval);
                 }
                 changes.states.extend(Option::clone(&id).map(|id| (id, state)));
             }

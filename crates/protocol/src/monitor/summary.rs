@@ -83,8 +83,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         let unwatched = crowded.or_else(|| Some(self.keys.unwatched().next()?.1));
         self.unwatched = unwatched.or(self.unwatched.filter(|_| !are_settled));
-        let unconfirmed = || self.keys.marked(Mark::Unconfirmed).find_map(|(_, it)| it.why_not_safe());
-        let reason = flaw.clone().or(self.blind_spot(scope).or_else(unconfirmed).filter(|_| !fires));
+        let not_yet = || self.keys.marked(Mark::NotYetSafe).find_map(|(_, it)| it.why_not_safe());
+        let reason = flaw.clone().or(self.blind_spot(scope).or_else(not_yet).filter(|_| !fires));
         let has_basis = cut.is_some() || reason.is_some();
         // In a storm some key is open at every moment, so the first statuses wait only for each to have had its turn.
         let has_begun = (self.cover.as_mut())

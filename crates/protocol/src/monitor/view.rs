@@ -5,6 +5,7 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 
 use super::past::Unjudged;
+use super::watches::Mark;
 use super::{Keys, Monitor, Names, Prover, Scope, Summary, Validity};
 use crate::cadence::Cadence;
 use crate::message::RuleIndex;
@@ -112,6 +113,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
             .into_iter()
             .chain(scope.reasons(self.subject.index, self.rule()))
             .chain(is_unknown.then_some(Reason::UnknownPast))
+    }
+
+    /// Whether unseen sites have kept one of its crossings from paging for a lease.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.keys.any(Mark::Unconfirmed)
     }
 
     /// The alerts that clients have been told are not SAFE.

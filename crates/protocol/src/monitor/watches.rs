@@ -26,18 +26,18 @@ pub(super) enum Mark {
     ShownAcross,
     ShownWithoutValue,
     /// It does not fire, and cannot be SAFE yet.
-    Unconfirmed,
+    NotYetSafe,
     Undecided,
     /// It may have fired or recovered unrecorded.
     Unknown,
     Held,
     /// See [`Watch::lingers_since`].
     Lingering,
-    /// Its incident is going on, and no site is named for it.
-    Unexplained,
+    /// Unseen sites have kept its crossing from paging for a lease.
+    Unconfirmed,
 }
 
-const MARKS: usize = Mark::Unexplained as usize + 1;
+const MARKS: usize = Mark::Unconfirmed as usize + 1;
 
 const BLOCK_BITS: usize = usize::BITS as usize;
 
@@ -63,12 +63,12 @@ impl Place {
             (Mark::ShownFiring, shown == Some(Gist::Firing)),
             (Mark::ShownAcross, shown.is_some_and(Gist::is_across)),
             (Mark::ShownWithoutValue, shown.is_some_and(Gist::has_no_value)),
-            (Mark::Unconfirmed, alert.must_recover() && !watch.is_firing() && watch.why_not_safe().is_some()),
+            (Mark::NotYetSafe, !watch.is_firing() && watch.why_not_safe().is_some()),
             (Mark::Undecided, watch.is_undecided()),
-            (Mark::Unknown, alert.state().is_unknown()),
-            (Mark::Held, watch.is_held()),
+            (Mark::Unknown, alert.is_unknown()),
+            (Mark::Held, alert.waits_for_sites()),
             (Mark::Lingering, watch.lingers_since().is_some()),
-            (Mark::Unexplained, alert.is_open() && alert.state().movers.is_empty()),
+            (Mark::Unconfirmed, alert.is_unconfirmed_at(watch.judged)),
         ];
         Self {
             marks: marks.into_iter().map(|(mark, is_so)| u16::from(is_so) << mark as u16).sum(),

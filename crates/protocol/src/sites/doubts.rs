@@ -6,8 +6,7 @@ use safezone_rules::Rule;
 
 use crate::lineage::FleetLoss;
 use crate::message::RuleIndex;
-use crate::timing::LATE_SPAN_TICKS;
-use crate::{Caveat, Edition, Gap, Gaps, Inputs, Lineage, LogId, Reason, SiteId, Tick};
+use crate::{Caveat, Edition, Gaps, Inputs, Lineage, LogId, Reason, SiteId, Tick};
 
 /// The doubts about one set of sites, gathered once for all the rules over that set.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -57,18 +56,6 @@ impl Doubts {
     /// A site reports at once when a cause begins or ends, but the extent of a gap at a cut is that in its sample.
     pub fn gaps(&self, index: RuleIndex, rule: &Rule, tick: Tick) -> BTreeMap<SiteId, Gaps> {
         let mut gaps = self.gaps.get(&index).cloned().unwrap_or_default();
-        // Lateness is reported as it begins, and then not until it ends or is known to grow.
-        for gaps in gaps.values_mut() {
-            let late = gaps.iter().filter(|gap| gap.cause == Caveat::LateRecords).last().cloned();
-            if let Some(gap) = late {
-                gaps.add(Gap { through: gap.through.max(tick.min(gap.from + LATE_SPAN_TICKS)), ..gap });
-            }
-            // A stopped source's gap runs on between reports. Had it ended, the site would say that it has left the window.
-            let stopped = gaps.iter().filter(|gap| gap.cause == Caveat::SourceDown).last().cloned();
-            gaps.extend(
-                stopped.filter(|gap| !gap.concerns(rule, tick)).map(|gap| Gap { through: tick, ..gap }),
-            );
-        }
         for (site, through) in self.losses.iter().filter(|(_, through)| tick < *through + rule.reach_ticks())
         {
             gaps.entry(*site).or_default().note(Caveat::LostInput, *through);

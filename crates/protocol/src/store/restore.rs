@@ -20,7 +20,7 @@ impl Stored {
     /// Whether a page of an earlier generation may end although it has no successor. That takes an operator's confirmation, or an
     /// alert that has been back for its `keep_firing_for` with each of its sites seen. The store need not have its rule.
     pub fn may_end_older_page(&self, alert: &AlertId) -> bool {
-        let is_calm = self.alerts.get(alert).is_none_or(|it| it.incident.is_none() && !it.is_unknown());
+        let is_calm = self.alerts.get(alert).is_none_or(|it| !it.may_be_failing());
         let is_judged = || {
             let rule = self.rules.set.rules().iter().find(|rule| rule.name == alert.rule)?;
             let of_sites = rule.by.iter().zip(&*alert.group.0).filter(|(entry, _)| entry.field().is_none());

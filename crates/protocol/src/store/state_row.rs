@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::run::RUN_ROWS_MAX;
-use super::{AlertState, Blame, OfGroup, Row, Run};
+use super::{AlertState, OfGroup, Row, Run};
 use crate::{AlertId, Incident, Tick};
 
 /// An alert with its state, or with none.
@@ -17,23 +17,16 @@ pub struct OwnState {
     pub incident: Option<Incident>,
     /// See [`AlertState::changed`].
     pub changed: Tick,
-    /// See [`AlertState::movers`].
-    pub movers: Box<[Blame]>,
 }
 
 impl OwnState {
     fn of(state: &AlertState) -> Self {
-        Self { incident: state.incident, changed: state.changed, movers: state.movers[..].into() }
+        Self { incident: state.incident, changed: state.changed }
     }
 
     /// The state that is otherwise like `first`.
     pub fn beside(&self, first: &AlertState) -> AlertState {
-        AlertState {
-            incident: self.incident,
-            changed: self.changed,
-            movers: self.movers.to_vec(),
-            ..first.clone()
-        }
+        AlertState { incident: self.incident, changed: self.changed, ..first.clone() }
     }
 }
 
@@ -62,13 +55,7 @@ impl StateRow {
 
     /// Whether two alerts and their states differ only in the values of their labels, and in their [`OwnState`].
     pub fn are_alike(a: (&AlertId, Option<&AlertState>), b: (&AlertId, Option<&AlertState>)) -> bool {
-        let blank = |it: &AlertState| AlertState {
-            incident: None,
-            changed: Tick::default(),
-            movers: Vec::new(),
-            holders: it.holders.clone(),
-            ..*it
-        };
+        let blank = |it: &AlertState| AlertState { incident: None, changed: Tick::default(), ..it.clone() };
         a.0.rule == b.0.rule && a.0.group.has_names_of(&b.0.group) && a.1.map(blank) == b.1.map(blank)
     }
 

@@ -75,8 +75,10 @@ fn a_restarted_site_neither_pages_nor_resolves_before_its_shippers_have_found_it
             stage.stop(0);
             set_totals(&mut stage, [50, 100, 100]);
             stage.run_to(60.0);
+            stage.note_downtime(0, 15_000);
             stage.restart_with(0, true);
             stage.run(700);
+            stage.end_downtime(0);
             set_totals(&mut stage, [100; 3]);
             stage.run(5_000);
             assert_eq!(told(&stage), pages, "{config}");
@@ -162,30 +164,31 @@ fn hovering_beside_a_missing_culprit_pages_at_most_once_more() {
     }
 }
 
-/// Site 0 has paged and died, and site 1 is just under the limit.
+/// Site 0 has paged and has just died, and site 1 is just under the limit.
 fn beside_a_missing_culprit(config: &str) -> Stage {
     let mut stage = staged(config, [0, 260, 0]);
     set_totals(&mut stage, [10_000, 260, 0]);
     stage.run_to(40.0);
     stage.stop(0);
-    while last_of_incident(&stage).holders.is_empty() {
+    while last_of_incident(&stage).status.decision().is_none_or(|it| it.across) {
         stage.run(500);
     }
     stage
 }
 
 #[test]
-fn a_value_that_hovers_beside_a_missing_culprit_pages_only_once_it_stays_across() {
+fn a_value_that_hovers_beside_a_missing_culprit_pages_again_only_once_it_has_been_back_for_a_lease() {
     for config in totals("above = 270") {
         let mut stage = beside_a_missing_culprit(&config);
+        for (total, ms) in [(280, 14_000), (260, 4_000)].repeat(5) {
+            set_totals(&mut stage, [0, total, 0]);
+            stage.run(ms);
+        }
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        stage.run(10_000);
         for total in [280, 260].repeat(5) {
             set_totals(&mut stage, [0, total, 0]);
             stage.run(4_000);
-        }
-        assert_eq!(told(&stage), ["firing"], "{config}");
-        for (total, ms) in [(280, 14_000), (260, 4_000)].repeat(3) {
-            set_totals(&mut stage, [0, total, 0]);
-            stage.run(ms);
             assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
         }
     }
@@ -206,14 +209,15 @@ fn a_takeover_does_not_forget_that_a_value_hovers_beside_a_missing_culprit() {
 }
 
 #[test]
-fn a_failure_that_grows_beside_a_missing_culprit_pages_at_once() {
-    for config in totals("above = 270") {
-        let mut stage = beside_a_missing_culprit(&config);
-        for total in [280, 400] {
-            set_totals(&mut stage, [0, total, 0]);
+fn a_failure_beside_a_missing_culprit_joins_its_page_for_a_lease_and_then_has_its_own() {
+    for (ms, pages) in [(6_000, &["firing"][..]), (12_000, &["firing", "firing", "resolved"])] {
+        for config in totals("above = 270") {
+            let mut stage = beside_a_missing_culprit(&config);
+            stage.run(ms);
+            set_totals(&mut stage, [0, 400, 0]);
             stage.run(3_000);
+            assert_eq!(told(&stage), pages, "{config}");
         }
-        assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
     }
 }
 
@@ -333,9 +337,7 @@ fn a_dead_bystander_with_no_sums_does_not_hold_the_page_of_a_total() {
     totals("above = 270").iter().for_each(|config| assert_resolves_beside_a_dead_bystander(config));
 }
 
-/// See journal/bugs/dead-bystander-with-no-sums-holds-a-page.md.
 #[test]
-#[should_panic(expected = "the page is still open")]
 fn a_dead_bystander_does_not_hold_a_page_after_an_edit_of_the_value() {
     let [config, _] = totals("above = 270");
     let mut stage = staged(&config, [1; 3]);
@@ -351,9 +353,7 @@ fn a_dead_bystander_does_not_hold_a_page_after_an_edit_of_the_value() {
     assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open");
 }
 
-/// See journal/bugs/takeover-during-a-site-restart-pages-falsely.md.
 #[test]
-#[should_panic(expected = "the absence has paged")]
 fn an_edit_of_the_value_pages_nobody_for_an_absence() {
     let [config, _] = totals("above = 10");
     let mut stage = staged(&config, [-500, 100, 0]);
@@ -569,7 +569,7 @@ fn a_failing_customer_does_not_page_again_after_a_moment_with_no_records_at_hand
     stage.run_to(50.0);
     stage.stop(0);
     stage.run(5_000);
-    crate::incidents::assert_held_by(&stage, 0, &config);
+    assert!(!last_of_incident(&stage).status.decision().unwrap().across);
     stage.set(1, "acme", [20; 2]);
     stage.run(5_000);
     assert_eq!(told(&stage), ["firing"]);
@@ -590,9 +590,7 @@ fn without_the_newest_record() -> Stage {
     stage
 }
 
-/// See journal/bugs/short-absence-pages-a-failing-customer-again.md.
 #[test]
-#[should_panic(expected = "the page has ended in its failure")]
 fn a_customer_with_just_enough_records_stays_paged_through_an_absence_of_over_a_lease() {
     let mut stage = without_the_newest_record();
     stage.run(25_000);
@@ -610,7 +608,9 @@ fn a_customer_with_just_enough_records_stays_paged_when_a_site_leaves_with_its_n
 
     stage.stop(2);
     stage.set(1, "acme", [8; 2]);
-    stage.run(23_000);
+    stage.run(115_000);
+    assert_eq!(told(&stage), ["firing"], "the site may have its newest record");
+    stage.run(18_000);
     assert_eq!(told(&stage), ["firing", "resolved"], "a dead bystander holds it");
 }
 
@@ -693,9 +693,7 @@ fn a_holder_that_returns_well_swallows_no_failure_that_a_bystander_makes_uncerta
     }
 }
 
-/// See journal/bugs/dead-region-never-pages.md.
 #[test]
-#[should_panic(expected = "the outage has not paged")]
 fn a_low_total_pages_once_all_of_its_sites_are_dead_and_others_are_heard() {
     let mut stage = staged(&totals("below = 50\nsites = \"region == 'eu'\"")[0], [100; 3]);
     stage.edit_fleet(|fleet| _ = fleet.sites[0].labels.insert("region".into(), "eu".into()));
@@ -706,9 +704,7 @@ fn a_low_total_pages_once_all_of_its_sites_are_dead_and_others_are_heard() {
     assert_eq!(told(&stage), ["firing"], "the outage has not paged");
 }
 
-/// See journal/bugs/restart-pages-one-outage-twice.md.
 #[test]
-#[should_panic(expected = "it has paged again")]
 fn an_outage_everywhere_pages_once_although_its_largest_site_leaves_before_the_others_cross() {
     let mut stage = staged(&totals("above = 270")[0], [0; 3]);
     set_totals(&mut stage, [900, 60, 60]);
@@ -721,9 +717,7 @@ fn an_outage_everywhere_pages_once_although_its_largest_site_leaves_before_the_o
     assert_eq!(told(&stage), ["firing"], "it has paged again");
 }
 
-/// See journal/bugs/takeover-just-after-a-restart-pages.md.
 #[test]
-#[should_panic(expected = "the takeover has paged")]
 fn a_takeover_just_after_a_sites_restart_pages_no_low_total() {
     for (config, offset_ms) in
         totals("below = 270").iter().flat_map(|it| (0..1_500).step_by(300).map(move |ms| (it, ms)))
@@ -733,11 +727,13 @@ fn a_takeover_just_after_a_sites_restart_pages_no_low_total() {
             stage.stop(0);
             set_totals(&mut stage, [30, 100, 100]);
             stage.run(10_000 + offset_ms);
+            stage.note_downtime(0, 10_000 + offset_ms);
             stage.restart_with(0, true);
             stage.run(lead_ms);
             assert_eq!(told(&stage), [""; 0]);
             stage.restart_coordinator(0);
             stage.run(900 - lead_ms);
+            stage.end_downtime(0);
             set_totals(&mut stage, [100; 3]);
             stage.run(5_000);
             assert_eq!(told(&stage), [""; 0], "the takeover has paged: {offset_ms} {lead_ms} {config}");

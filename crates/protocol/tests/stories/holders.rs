@@ -1,4 +1,4 @@
-//! Only a site that is seen to fail resumes a held incident, and every site that fails holds one.
+//! Which sites an incident is held for, and when a crossing is a new one.
 
 use safezone_protocol::{Caveat, Phase};
 
@@ -36,7 +36,7 @@ fn a_holder_that_returns_well_just_as_another_site_fails_swallows_no_page() {
 }
 
 #[test]
-fn a_holder_that_is_well_and_tips_a_total_swallows_no_page() {
+fn a_crossing_that_needs_the_records_of_an_awaited_site_is_the_same_incident() {
     let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nabove = 100";
     let mut stage = Stage::with_config(1, rule);
     stage.keeps_marks = true;
@@ -51,10 +51,8 @@ fn a_holder_that_is_well_and_tips_a_total_swallows_no_page() {
     bring_back(&mut stage, 2);
     stage.run(5_000);
     let last = last_of_incident(&stage);
-    assert_eq!((last.incident.unwrap().phase, last.status.decision().unwrap().across), (Phase::Held, true));
-    stage.windows[0] = [1_000, 500];
-    stage.run(3_000);
-    assert_eq!(told(&stage), ["firing", "firing", "resolved"]);
+    assert_eq!((last.incident.unwrap().phase, last.status.decision().unwrap().across), (Phase::Open, true));
+    assert_eq!(told(&stage), ["firing"]);
 }
 
 #[test]
@@ -129,9 +127,11 @@ fn a_holder_that_starts_as_the_leader_is_lost_ends_no_incident_with_its_empty_wi
         stage.set(1, "acme", [0, 0]);
         stage.run_to(seconds);
         stage.cut_off.clear();
+        stage.note_downtime(1, 40_000);
         stage.restart_with(1, true);
         stage.restore(stage.back_up());
         stage.run(700);
+        stage.end_downtime(1);
         set_failing(&mut stage, 1, true);
         stage.run(10_000);
         assert_eq!(told(&stage), ["firing"], "{seconds} {config}");
@@ -168,8 +168,9 @@ fn confirming_a_store_resolves_no_page_of_a_rule_that_has_yet_to_be_judged() {
 
 #[test]
 fn confirming_a_store_resolves_no_page_of_a_site_that_turns_its_records_away() {
-    assert_confirming_ends_nothing("keep_firing_for = '2s'", |stage, _| {
+    assert_confirming_ends_nothing("keep_firing_for = '2s'\nwindow = '10s'", |stage, _| {
         stage.gaps[1] = refusal(Caveat::LateRecords);
+        stage.run(3_000);
         set_failing(stage, 1, false);
     });
 }

@@ -223,7 +223,7 @@ proptest! {
         for (loads, refusing) in spells {
             let from = safezone_protocol::Tick::at(stage.first().1.wall_ms);
             for site in (0..3).filter(|site| refusing[*site] && !stage.gaps[*site].is_growing()) {
-                before[site] = past.iter().rev().take(4).map(|loads| loads[site]).fold(before[site], i128::max);
+                before[site] += past.iter().rev().take(4).map(|loads| loads[site]).fold(0, i128::max);
             }
             past.push(loads);
             for (gaps, is_growing) in stage.gaps.iter_mut().zip(refusing).filter(|(gaps, now)| gaps.is_growing() != *now) {
@@ -235,8 +235,10 @@ proptest! {
             let open = pages(&stage).last().is_some_and(|(_, change)| change.incident.unwrap().is_live());
             let status = stage.changes.iter().rfind(|it| it.group.is_empty()).map(|it| &it.status);
             prop_assert!(matches!(status, Some(safezone_protocol::Status::Firing(_))) || rule.excess(loads) <= 0);
-            let filled = [0, 1, 2].map(|site| if stage.gaps[site].is_empty() { loads[site] } else { before[site].max(loads[site]) });
-            prop_assert!(open || rule.excess(loads).min(rule.excess(filled)) <= 0);
+            let filled = [0, 1, 2].map(|site| if stage.gaps[site].is_empty() { loads[site] } else { before[site] + loads[site] });
+            // The last words may take a mean either way.
+            let may_be_diluted = rule.kind.0 == "mean(x)" && stage.gaps.iter().any(|it| !it.is_empty());
+            prop_assert!(open || may_be_diluted || rule.excess(loads).min(rule.excess(filled)) <= 0);
         }
     }
 }

@@ -189,8 +189,10 @@ fn a_holder_whose_first_failures_come_just_after_its_return_pages_nobody() {
         stage.windows[1] = [0, 0];
         stage.set(1, "acme", [0, 0]);
         stage.run_to(59.6);
+        stage.note_downtime(1, 30_000);
         bring_back(&mut stage, 1);
         stage.run(700);
+        stage.end_downtime(1);
         set_failing(&mut stage, 1, true);
         stage.run(10_000);
         assert_eq!(told(&stage), ["firing"], "{config}");
@@ -265,13 +267,13 @@ fn retiring_the_holder_resolves_an_incident() {
 }
 
 #[test]
-fn a_failing_site_on_a_new_disk_holds_its_incident_until_what_it_lost_has_left_the_window() {
+fn a_failing_site_on_a_new_disk_holds_its_incident_while_what_it_lost_would_keep_the_value_across() {
     for config in configs("window = '30s'") {
         let mut stage = paged_beside_a_missing_site(&config);
         set_failing(&mut stage, 1, false);
         stage.logs[1] = LogId(8);
         stage.restart(1);
-        stage.run_to(58.0);
+        stage.run_to(45.0);
         assert_held_by(&stage, 1, &config);
         stage.run_to(73.0);
         assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
@@ -281,8 +283,9 @@ fn a_failing_site_on_a_new_disk_holds_its_incident_until_what_it_lost_has_left_t
 #[test]
 fn a_failing_site_that_refuses_its_input_holds_its_incident() {
     for (config, gaps) in with_any_waits().flat_map(|it| refusals().map(|gaps| (it.clone(), gaps))) {
-        let mut stage = paged_beside_a_missing_site(&config);
+        let mut stage = paged_beside_a_missing_site(&format!("{config}\nwindow = '10s'"));
         stage.gaps[1] = gaps;
+        stage.run_to(40.0);
         set_failing(&mut stage, 1, false);
         stage.run_to(60.0);
         assert_held_by(&stage, 1, &config);
@@ -307,21 +310,21 @@ fn a_bystander_that_refuses_its_input_holds_no_incident() {
 }
 
 #[test]
-fn an_incident_does_not_end_because_the_older_part_of_its_window_is_no_longer_known() {
-    for (config, is_edited) in with_any_waits().flat_map(|it| [(it.clone(), false), (it, true)]) {
-        for caveat in [Caveat::LacksField("x".into()), Caveat::ShortLog] {
-            let mut stage = paged_beside_a_missing_site(&config);
-            stage.caveat = Some(caveat);
-            if is_edited {
-                stage.apply_rules(&format!("{config}\nwindow = '20m'"));
-            }
-            set_failing(&mut stage, 1, false);
-            stage.run_to(60.0);
-            assert_eq!(told(&stage), ["firing"], "{config}");
-            stage.caveat = None;
-            stage.run_to(75.0);
-            assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
-        }
+fn an_incident_ends_by_a_total_that_is_stretched_over_the_part_of_its_window_that_is_no_longer_known() {
+    use crate::absences::{set_totals, staged, totals};
+    for (config, caveat) in
+        totals("above = 270").into_iter().zip([Caveat::LacksField("x".into()), Caveat::ShortLog])
+    {
+        let mut stage = staged(&config.replace("'10s'", "'10m'"), [0; 3]);
+        set_totals(&mut stage, [100; 3]);
+        stage.run_to(40.0);
+        stage.gaps.fill(Gaps::up_to(caveat, Stage::tick_ending(40.0) - 3_000));
+        set_totals(&mut stage, [60; 3]);
+        stage.run_to(70.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+        set_totals(&mut stage, [40; 3]);
+        stage.run_to(85.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
     }
 }
 
@@ -331,7 +334,10 @@ fn the_next_incident_pages_although_every_site_has_a_gap_and_the_leader_is_repla
     for config in configs("keep_firing_for = '12s'") {
         for caveat in [Caveat::LacksField("x".into()), Caveat::InputBlocked] {
             let mut stage = paged_beside_a_missing_site(&config);
-            stage.caveat = Some(caveat);
+            stage.gaps.fill(match caveat {
+                Caveat::InputBlocked => refusal(caveat),
+                _ => Gaps::up_to(caveat, Stage::tick_ending(30.0) - 3_000),
+            });
             set_failing(&mut stage, 1, false);
             stage.run_to(35.0);
             stage.restore(stage.back_up());
@@ -343,18 +349,19 @@ fn the_next_incident_pages_although_every_site_has_a_gap_and_the_leader_is_repla
     }
 }
 
-/// Acme's failures move to site 2, which has no room for it.
+/// Acme fails at site 2, which then has no room for it.
 #[test]
-fn an_incident_does_not_end_when_its_failures_move_to_a_full_site() {
+fn an_incident_does_not_end_when_its_failing_site_has_no_room_for_it() {
     let mut stage = Stage::keyed(1, ERRORS);
     stage.customers.iter_mut().for_each(|customers| customers.clear());
-    stage.set(0, "acme", FAILING);
+    stage.set(0, "acme", HEALTHY);
+    stage.set(2, "acme", FAILING);
     stage.run(15_000);
+    stage.customers[2].clear();
     (stage.crowded, stage.turned_away) = (Some(2), KeySet::of([KeySet::hash(b"acme")]));
     stage.run(15_000);
     assert_eq!((stage.answer_for("acme"), told(&stage)), (Some("UNCERTAIN"), vec!["firing"]));
-    stage.set(0, "acme", HEALTHY);
-    stage.run(15_000);
+    stage.run(150_000);
     assert_eq!(told(&stage), ["firing"], "it resolves while the failures are hidden");
     stage.set(1, "acme", FAILING);
     stage.run(5_000);

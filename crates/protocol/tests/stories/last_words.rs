@@ -60,6 +60,7 @@ fn a_takeover_gives_a_new_member_that_has_never_run_no_two_minutes() {
         stage.edit_fleet(|fleet| fleet.sites.push(Member::new("site-3".into())));
         stage.run_to(35.0);
         stage.restore(stage.back_up());
+        stage.run_to(40.0);
         set_totals(&mut stage, [50, 100, 100]);
         stage.run_to(60.0);
         assert_eq!(told(&stage), ["firing"], "{config}");

@@ -261,7 +261,7 @@ fn a_dip_at_a_tick_that_held_sites_have_skipped_ends_a_wait() {
 #[test]
 fn a_wait_is_carried_through_the_ticks_before_a_sites_return_with_no_query() {
     let [on_time, late] = [false, true].map(|is_late| {
-        let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '2m'")).without_policy();
+        let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '2m'\nunseen_for = '0s'")).without_policy();
         stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
         stage.run_to(1.0);
         stage.stop(2);

@@ -64,24 +64,21 @@ fn takeovers_do_not_prolong_the_two_minutes_for_which_a_dead_site_puts_off_a_tot
 }
 
 #[test]
-fn the_first_of_a_totals_culprits_holds_its_incident_if_it_is_lost_with_the_leader_and_a_steady_site_does_not()
- {
-    for (usual, pages) in [(0, &["firing"][..]), (200, &["firing", "resolved"])] {
+fn a_site_that_is_lost_with_the_leader_holds_an_incident_only_if_the_others_were_back_without_it() {
+    for (others, pages) in [(200, &["firing"][..]), (300, &["firing", "resolved"])] {
         let config =
             "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nabove = 500\nwindow = '6s'";
         let mut stage = Stage::with_config(1, config);
-        (stage.keeps_marks, stage.windows) = (true, [[1_000, usual], [1_000, 0], [1_000, 0]]);
+        (stage.keeps_marks, stage.windows) = (true, [[1_000, 200], [1_000, 0], [1_000, 0]]);
         stage.run(40_000);
         stage.changes.clear();
-        for site in 0..3 {
-            stage.windows[site][1] = 200;
-            stage.run(30_000);
-        }
+        stage.windows[1..].fill([1_000, others]);
+        stage.run(30_000);
         stage.cut_off.insert((0, 0));
         stage.restore(stage.back_up());
-        // The steady site is a bystander only once the others have recovered.
-        stage.windows[2][1] -= usual;
+        stage.windows[2][1] = 0;
+        stage.windows[1][1] = 200;
         stage.run(30_000);
-        assert_eq!(told(&stage), pages, "{usual}");
+        assert_eq!(told(&stage), pages, "{others}");
     }
 }

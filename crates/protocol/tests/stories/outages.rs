@@ -81,8 +81,10 @@ fn a_site_that_is_lost_again_just_after_its_window_has_filled_pages_nobody() {
             stage.set(2, "acme", [0, 0]);
             stage.run(3_000);
             stage.cut_off.clear();
+            stage.note_downtime(2, 23_000);
             stage.redial(2);
             stage.run(2_000);
+            stage.end_downtime(2);
             set_sales(stage, 100);
             stage.run(2_000);
             let before = told(stage);
@@ -95,21 +97,22 @@ fn a_site_that_is_lost_again_just_after_its_window_has_filled_pages_nobody() {
 }
 
 #[test]
-fn a_rule_that_is_newer_than_an_absence_pages_once_a_total_that_was_enough_has_halved() {
-    let mut stage =
-        Stage::with_config(1, &PLAIN.replace("'r'", "'old'").replace("below = 250", "above = 1e9"));
-    set_sales(&mut stage, 200);
-    stage.run_to(30.0);
-    stage.cut_off.insert((2, 0));
-    stage.run_to(45.0);
-    stage.apply_rules(PLAIN);
-    stage.run_to(50.0);
-    set_sales(&mut stage, 120);
-    stage.run_to(60.0);
-    assert_eq!(told(&stage), [""; 0]);
-    set_sales(&mut stage, 90);
-    stage.run(3_000);
-    assert_eq!(told(&stage), ["firing"]);
+fn a_site_that_left_before_a_rule_was_applied_explains_its_crossing_only_if_that_is_there_at_the_first_cut() {
+    for (at_first, pages) in [(200, &["firing"][..]), (120, &[])] {
+        let mut stage =
+            Stage::with_config(1, &PLAIN.replace("'r'", "'old'").replace("below = 250", "above = 1e9"));
+        set_sales(&mut stage, at_first);
+        stage.run_to(30.0);
+        stage.cut_off.insert((2, 0));
+        stage.run_to(45.0);
+        stage.apply_rules(PLAIN);
+        stage.run_to(50.0);
+        set_sales(&mut stage, 120);
+        stage.run_to(53.0);
+        assert_eq!(told(&stage), pages);
+        stage.run_to(165.0);
+        assert_eq!(told(&stage), ["firing"]);
+    }
 }
 
 #[test]

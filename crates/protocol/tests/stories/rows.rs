@@ -56,7 +56,7 @@ fn a_wait_that_an_edit_of_its_row_ends_starts_again_no_earlier_than_that() {
 }
 
 #[test]
-fn a_store_that_has_lost_rows_pages_for_every_key_but_those_whose_limits_were_loosened() {
+fn a_store_that_has_lost_rows_fires_for_every_key_but_those_whose_limits_were_loosened_and_pages_for_none() {
     let mut stage = Stage::keyed(3, OWN_LIMITS);
     stage.run(5_000);
     apply_rows(&mut stage, "same,0.1\nloosened,0.1\ntightened,0.1\nremoved,0.1");
@@ -77,10 +77,11 @@ fn a_store_that_has_lost_rows_pages_for_every_key_but_those_whose_limits_were_lo
         keys.map(|key| stage.answer_for(key).unwrap()),
         [["UNCERTAIN"; 3], ["FIRING"; 3]].concat()[..]
     );
+    stage.run(10_000);
+    assert!(stage.is_unconfirmed());
     stage.dead = Some(0);
     stage.run(10_000);
-    let paged = stage.changes.iter().filter(|it| it.incident.is_some()).map(|it| it.group.0[0].1.as_str());
-    assert_eq!(Vec::from_iter(std::collections::BTreeSet::from_iter(paged)), keys[3..]);
+    assert_eq!(told(&stage), [""; 0]);
 }
 
 /// Each step has the same traffic and faults under both rules.
@@ -157,18 +158,14 @@ fn paged_by_lost_rows(other_rows: usize, restarts: usize) -> Vec<String> {
 #[test]
 fn a_key_does_not_page_by_a_restored_row_after_its_only_site_has_restarted() {
     for restarts in 0..3 {
-        assert_eq!(paged_by_lost_rows(10, restarts), ["same", "tightened"], "after {restarts} restarts");
+        assert_eq!(paged_by_lost_rows(10, restarts), [""; 0], "after {restarts} restarts");
     }
 }
 
-/// See journal/bugs/restored-row-pages-falsely.md. The first case is the control.
 #[test]
-#[should_panic(expected = "it pages by the lost row after 1 restarts")]
 fn a_key_does_not_page_by_a_restored_row_of_a_table_that_is_too_large_for_sites_to_save() {
     for restarts in 0..2 {
-        let paged = paged_by_lost_rows(50_000, restarts);
-        assert!(paged.contains(&"same".into()), "{paged:?}");
-        assert!(!paged.contains(&"loosened".into()), "it pages by the lost row after {restarts} restarts");
+        assert_eq!(paged_by_lost_rows(50_000, restarts), [""; 0], "after {restarts} restarts");
     }
 }
 

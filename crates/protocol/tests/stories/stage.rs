@@ -465,6 +465,17 @@ impl Stage {
         self.redial(site);
     }
 
+    /// A site's sums say from now on that it has had no input for `ms`, as they do after a restart or a pause.
+    pub fn note_downtime(&mut self, site: usize, ms: u64) {
+        let (from, through) = (Tick::at(self.now_ms - ms), self.now().tick());
+        self.gaps[site].add(Gap { from, through, is_growing: true, is_nameless: true, ..Gap::WHOLE });
+    }
+
+    /// Its shippers have found it, and have sent all that they had kept.
+    pub fn end_downtime(&mut self, site: usize) {
+        self.gaps[site].retain(|gap| !gap.is_nameless);
+    }
+
     /// The store as it is now.
     pub fn back_up(&self) -> Stored {
         self.store.clone()
@@ -517,6 +528,11 @@ impl Stage {
     /// Whether the first coordinator would serve a status now.
     pub fn is_serving(&self) -> bool {
         self.coordinators[0].view(self.now().on_a_right_clock()).is_some()
+    }
+
+    /// Whether it would say that unseen sites have kept the first rule from paging.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.coordinators[0].view(self.now().on_a_right_clock()).is_some_and(|view| view.rules[0].unconfirmed)
     }
 
     /// The status that the first coordinator would serve for a customer, if it would serve any.

@@ -248,8 +248,9 @@ fn statements_of_a_takeover(stage: &mut Stage) -> usize {
 
 #[test]
 fn the_statements_that_a_new_leader_decodes_do_not_grow_with_the_keys_that_fire() {
+    let impatient = &format!("{SLOW}unseen_for = '0s'")[..];
     for (options, lacks_a_site) in
-        [("", false), (SLOW, false), ("keep_firing_for = '5s'", false), (SLOW, true)]
+        [("", false), (SLOW, false), ("keep_firing_for = '5s'", false), (impatient, true)]
     {
         let statements = [1_500, 6_000].map(|keys| {
             let mut stage = with_firing_keys(options, keys, lacks_a_site);

@@ -1,7 +1,7 @@
 //! Input that no status counts neither opens nor ends a page: that of a site on maintenance, and records that a site never took.
 
 use safezone_protocol::store::{Maintenance, Member};
-use safezone_protocol::{Caveat, Gap, Gaps, Status};
+use safezone_protocol::{Caveat, Gap, Gaps, Part, Status};
 
 use crate::absences::{set_totals, staged, totals};
 use crate::incidents::{assert_held_by, bring_back, told};
@@ -17,14 +17,14 @@ fn status(stage: &Stage) -> &Status {
     &stage.changes.iter().rfind(|it| it.group.is_empty()).unwrap().status
 }
 
-/// By 80 s, site 0 has been excused, has failed and paged, and has stopped.
+/// By 80 s, or the next heartbeat of a slow rule, site 0 has been excused, has failed and paged, and has stopped.
 fn kept_for_an_excused_site(config: &str) -> Stage {
     let mut stage = staged(config, [1; 3]);
     excuse(&mut stage);
     set_totals(&mut stage, [900, 1, 1]);
     stage.run_to(60.0);
     stage.cut_off.insert((0, 0));
-    stage.run_to(80.0);
+    stage.run_to(if config.contains("\nfor = '1") { 88.0 } else { 80.0 });
     assert!(matches!(status(&stage), Status::Safe(_)), "{config}");
     assert_held_by(&stage, 0, config);
     stage
@@ -43,8 +43,10 @@ fn a_failing_site_that_restarts_on_maintenance_has_one_page() {
             stage.run_to(90.0);
             set_totals(&mut stage, [0, 1, 1]);
             stage.cut_off.clear();
+            stage.note_downtime(0, 30_000);
             stage.restart_with(0, true);
             stage.run(700);
+            stage.end_downtime(0);
             set_totals(&mut stage, [900, 1, 1]);
             stage.run_to(130.0);
             assert_eq!(told(&stage), ["firing"], "{takes_over} {config}");
@@ -155,6 +157,7 @@ fn with_a_withheld_page(story: impl Fn(&mut Stage), pages: &[&str]) {
         for (nth, lose) in LOSSES.iter().enumerate() {
             let mut stage = staged(&config, [100; 3]);
             lose(&mut stage);
+            stage.run_to(42.0);
             set_totals(&mut stage, [0, 100, 100]);
             stage.run_to(50.0);
             assert!(matches!(status(&stage), Status::Firing(_)), "{nth} {config}");
@@ -202,17 +205,19 @@ fn a_low_total_pages_nobody_while_a_slow_shipper_has_yet_to_find_its_restarted_s
         stage.stop(0);
         set_totals(&mut stage, [0, 100, 100]);
         stage.run_to(45.0);
+        stage.note_downtime(0, 15_000);
         stage.restart_with(0, true);
         stage.run_to(50.0);
         assert_eq!(told(&stage), [""; 0], "{config}");
         set_totals(&mut stage, [total, 100, 100]);
+        stage.end_downtime(0);
         stage.run_to(58.0);
         assert_eq!(told(&stage).len(), usize::from(total == 0), "{config}");
     }
 }
 
 #[test]
-fn a_second_restart_pages_no_low_total_although_its_site_knows_only_of_the_first_gap() {
+fn a_second_restart_pages_no_low_total_while_the_gap_of_the_first_is_in_the_window() {
     for config in totals("below = 270") {
         let mut stage = staged(&config.replace("window = '10s'", "window = '60s'"), [200, 50, 50]);
         stage.stop(0);
@@ -222,12 +227,13 @@ fn a_second_restart_pages_no_low_total_although_its_site_knows_only_of_the_first
         stage.stop(0);
         set_totals(&mut stage, [60, 50, 50]);
         stage.run_to(76.0);
+        stage.note_downtime(0, 30_000);
         stage.restart_with(0, true);
         stage.run(5_000);
         assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
         assert_eq!(told(&stage), [""; 0], "{config}");
-        stage.run(12_000);
-        assert_eq!(told(&stage), ["firing"], "its shipper has had a lease: {config}");
+        stage.run_to(180.0);
+        assert_eq!(told(&stage), ["firing"], "its shipper has had two minutes: {config}");
     }
 }
 
@@ -251,9 +257,9 @@ fn a_withheld_page_waits_for_the_shippers_of_a_site_that_has_just_started() {
         stage.run(700);
         stage.gaps[0] = gaps(!is_found);
         stage.run(3_000);
-        if is_found {
-            assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
-        } else {
+        assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
+        if !is_found {
+            stage.run_to(170.0);
             assert_eq!(told(&stage), ["firing"], "{config}");
         }
     }
@@ -313,8 +319,10 @@ fn restarts_that_overlap_page_no_low_total() {
         }
         for (site, totals) in [(0, [0, 100, 0]), (1, [100, 0, 0])] {
             set_totals(&mut stage, totals);
+            stage.note_downtime(site, 12_000);
             stage.restart_with(site, true);
             stage.run(700);
+            stage.end_downtime(site);
             set_totals(&mut stage, [100, 100, 0]);
             stage.run(4_000);
         }
@@ -322,9 +330,7 @@ fn restarts_that_overlap_page_no_low_total() {
     }
 }
 
-/// See journal/bugs/outage-after-a-restart-pages-late.md.
 #[test]
-#[should_panic(expected = "the outage has not paged")]
 fn an_outage_that_an_ended_gap_cannot_explain_pages_by_its_deadline() {
     let config = totals("below = 270")[0].replace("window = '10s'", "window = '60s'");
     let mut stage = staged(&config, [240, 30, 30]);
@@ -348,19 +354,24 @@ fn a_page_stays_withheld_once_its_site_is_missing() {
     with_a_withheld_page(story, &[]);
 }
 
+/// A dead service and its dead shipper give a site the same silence.
 #[test]
-fn an_outage_that_takes_most_sources_down_pages_at_once() {
-    for config in totals("below = 270") {
+fn an_outage_that_takes_a_sites_sources_down_pages_after_unseen_for() {
+    for config in totals("below = 270\nunseen_for = '30s'") {
         let mut stage = staged(&config, [200, 50, 50]);
         refuse(&mut stage, Caveat::SourceDown);
-        set_totals(&mut stage, [150, 50, 50]);
-        stage.run(3_000);
+        for second in 3..=28 {
+            set_totals(&mut stage, [200 - 20 * second.min(10) + 10, 50, 50]);
+            stage.run(1_000);
+        }
+        assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.run(5_000);
         assert_eq!(told(&stage), ["firing"], "{config}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a dead source has paged")]
 fn a_small_source_that_is_down_is_no_outage_of_its_whole_site() {
     for config in totals("below = 270") {
         let mut stage = staged(&config, [200, 50, 50]);
@@ -375,14 +386,14 @@ fn a_small_source_that_is_down_is_no_outage_of_its_whole_site() {
 }
 
 #[test]
-fn a_page_that_refused_records_have_put_off_has_no_second_wait() {
+fn a_page_that_refused_records_have_put_off_waits_out_its_for_once_the_last_word_has_run_out() {
     for config in totals("below = 270\nfor = '30s'") {
         let mut stage = staged(&config, [100; 3]);
         refuse(&mut stage, Caveat::InputBlocked);
         set_totals(&mut stage, [0, 100, 100]);
-        stage.run_to(140.0);
+        stage.run_to(180.0);
         assert_eq!(told(&stage), [""; 0], "{config}");
-        stage.run_to(170.0);
+        stage.run_to(201.0);
         assert_eq!(told(&stage), ["firing"], "{config}");
     }
 }
@@ -536,20 +547,6 @@ fn a_site_that_refuses_records_hides_no_fall_that_the_others_show() {
     }
 }
 
-/// See journal/bugs/stopped-scrape-raises-a-page.md.
-#[test]
-#[should_panic(expected = "the outage has not paged")]
-fn an_outage_that_takes_one_sites_source_down_pages_by_its_deadline() {
-    for config in totals("below = 270") {
-        let mut stage = staged(&config, [100; 3]);
-        refuse(&mut stage, Caveat::SourceDown);
-        set_totals(&mut stage, [0, 100, 100]);
-        stage.run_to(100.0);
-        assert!(matches!(status(&stage), Status::Firing(_)), "{config}");
-        assert_eq!(told(&stage), ["firing"], "the outage has not paged: {config}");
-    }
-}
-
 #[test]
 fn a_withheld_page_waits_out_its_for() {
     for config in totals("below = 270\nfor = '8s'") {
@@ -588,10 +585,10 @@ fn a_stopped_source_holds_its_page_under_a_window_that_is_shorter_than_a_heartbe
                 cause: Caveat::SourceDown,
                 from,
                 through,
-                is_growing: false,
+                is_growing: true,
                 ..Gap::WHOLE
             }]);
-            set_totals(&mut stage, [1; 3]);
+            set_totals(&mut stage, [(900 - 45 * i128::from(age)).max(0), 1, 1]);
             stage.run(100);
         }
         assert_eq!(told(&stage), ["firing"], "{config}");
@@ -606,8 +603,10 @@ fn a_restart_on_maintenance_repeats_no_page_beside_a_missing_bystander() {
         stage.run_to(100.0);
         set_totals(&mut stage, [0, 1, 1]);
         stage.cut_off.clear();
+        stage.note_downtime(0, 40_000);
         stage.restart_with(0, true);
         stage.run(700);
+        stage.end_downtime(0);
         set_totals(&mut stage, [900, 1, 1]);
         stage.run(5_000);
         assert_eq!(told(&stage), ["firing"], "{config}");
@@ -638,6 +637,7 @@ fn assert_one_page_through_a_return(has_restarted: bool, retry_ms: u64) {
         stage.cut_off.insert((0, 0));
         set_totals(&mut stage, [50, 100, 100]);
         stage.run_to(75.0);
+        stage.note_downtime(0, 30_000);
         if has_restarted {
             stage.cut_off.clear();
             stage.restart_with(0, true);
@@ -645,6 +645,7 @@ fn assert_one_page_through_a_return(has_restarted: bool, retry_ms: u64) {
             bring_back(&mut stage, 0);
         }
         stage.run(retry_ms);
+        stage.end_downtime(0);
         set_totals(&mut stage, [100; 3]);
         stage.run(5_000);
         assert_eq!(told(&stage), ["firing"], "its return has resolved the page: {config}");
@@ -656,9 +657,7 @@ fn a_paused_site_resolves_no_page_before_its_shippers_have_caught_up() {
     assert_one_page_through_a_return(false, 700);
 }
 
-/// See journal/bugs/site-restart-pages-before-its-shipper-catches-up.md.
 #[test]
-#[should_panic(expected = "its return has resolved the page")]
 fn a_restarted_site_resolves_no_page_before_a_slow_shipper_has_found_it() {
     assert_one_page_through_a_return(true, 5_000);
 }
@@ -671,8 +670,10 @@ fn a_paused_site_pages_nobody_before_its_shippers_have_caught_up() {
         set_totals(&mut stage, [0, 100, 100]);
         stage.run_to(60.0);
         assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.note_downtime(0, 30_000);
         bring_back(&mut stage, 0);
         stage.run(700);
+        stage.end_downtime(0);
         set_totals(&mut stage, [100; 3]);
         stage.run(5_000);
         assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
@@ -680,14 +681,16 @@ fn a_paused_site_pages_nobody_before_its_shippers_have_caught_up() {
 }
 
 #[test]
-fn a_paused_site_pages_no_low_total_although_it_learns_of_its_gap_only_after_its_return() {
+fn a_paused_site_pages_no_low_total_although_it_learns_of_a_dead_source_only_after_its_return() {
     for (config, after_ms) in totals("below = 270").iter().flat_map(|it| [(it, 300), (it, 600)]) {
         let mut stage = staged(config, [100; 3]);
         stage.cut_off.insert((0, 0));
         set_totals(&mut stage, [0, 100, 100]);
         stage.run_to(45.0);
+        stage.note_downtime(0, 15_000);
         bring_back(&mut stage, 0);
         stage.run(after_ms);
+        stage.end_downtime(0);
         let (from, through) = (Stage::tick_ending(30.0), Stage::tick_ending(45.0));
         stage.gaps[0] = Gaps::from_iter([Gap {
             cause: Caveat::SourceDown,
@@ -710,9 +713,7 @@ fn a_paused_site_takes_no_share_across_before_its_shippers_have_caught_up() {
     assert_no_share_pages_at_a_return(700);
 }
 
-/// See journal/bugs/paused-site-pages-as-it-returns.md.
 #[test]
-#[should_panic(expected = "its return has paged")]
 fn a_returning_site_takes_no_share_across_while_its_window_fills() {
     assert_no_share_pages_at_a_return(4_000);
 }
@@ -735,32 +736,32 @@ fn assert_no_share_pages_at_a_return(empty_ms: u64) {
         set(&mut stage, 0);
         stage.run_to(70.0);
         assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.note_downtime(0, 600_000);
         bring_back(&mut stage, 0);
         stage.run(empty_ms);
+        stage.end_downtime(0);
         set(&mut stage, 40_000);
         stage.run(5_000);
         assert_eq!(told(&stage), [""; 0], "its return has paged: {config}");
     }
 }
 
-/// See journal/bugs/gap-pages-a-comparison-of-windows.md.
 #[test]
-#[should_panic(expected = "the gap has paged")]
 fn a_gap_takes_no_short_window_above_a_long_one() {
     let (mut stage, set) = with_a_gap_in_the_long_window();
     set(&mut stage, 100, 250);
-    stage.run_to(85.0);
+    stage.run_to(122.0);
     assert!(matches!(status(&stage), Status::Firing(_)));
     assert_eq!(told(&stage), [""; 0], "the gap has paged");
 }
 
 #[test]
-fn a_surge_that_a_gap_could_explain_pages_by_its_deadline() {
+fn a_surge_pages_by_its_deadline_once_it_is_across_with_the_gap_filled() {
     let (mut stage, set) = with_a_gap_in_the_long_window();
-    set(&mut stage, 100, 350);
-    stage.run_to(85.0);
-    assert_eq!(told(&stage), [""; 0]);
     set(&mut stage, 170, 420);
+    stage.run_to(122.0);
+    assert_eq!(told(&stage), [""; 0]);
+    set(&mut stage, 270, 520);
     stage.run(3_000);
     assert_eq!(told(&stage), ["firing"]);
 }
@@ -776,21 +777,18 @@ fn with_a_gap_in_the_long_window() -> (Stage, impl Fn(&mut Stage, i128, i128)) {
     set(&mut stage, 100, 600);
     stage.run_to(70.0);
     stage.changes.clear();
-    let (from, through) = (Stage::tick_ending(35.0), Stage::tick_ending(70.0));
-    stage.gaps.fill(Gaps::from_iter([Gap {
-        cause: Caveat::SourceDown,
-        from,
-        through,
-        is_growing: false,
-        ..Gap::WHOLE
-    }]));
-    stage.run(2_000);
+    let (from, through) = (Stage::tick_ending(70.0), Stage::tick_ending(105.0));
+    for (is_growing, seconds) in [(true, 105.0), (false, 116.0)] {
+        let through = if is_growing { from } else { through };
+        stage.gaps.fill(Gaps::from_iter([Gap { from, through, is_growing, ..Gap::WHOLE }]));
+        stage.run_to(seconds);
+    }
     (stage, set)
 }
 
 #[test]
-fn a_rule_fires_as_soon_as_its_failing_site_is_back_from_maintenance() {
-    for (wait, deadline_ms) in [("9s", 3_000), ("15s", 10_000)] {
+fn a_page_goes_on_while_its_status_waits_out_its_for_again_after_a_maintenance() {
+    for (wait, deadline_ms) in [("9s", 12_000), ("15s", 35_000)] {
         let configs = totals(&format!("above = 270\nfor = '{wait}'"));
         for (config, takes_over) in configs.iter().flat_map(|it| [(it, false), (it, true)]) {
             let mut stage = kept_for_an_excused_site(config);
@@ -801,7 +799,7 @@ fn a_rule_fires_as_soon_as_its_failing_site_is_back_from_maintenance() {
             bring_back(&mut stage, 0);
             stage.run(deadline_ms);
             assert_eq!(told(&stage), ["firing"], "{takes_over} {config}");
-            assert!(matches!(status(&stage), Status::Firing(_)), "it waits again: {takes_over} {config}");
+            assert!(matches!(status(&stage), Status::Firing(_)), "{takes_over} {config}");
         }
     }
 }
@@ -884,16 +882,12 @@ fn a_fall_against_the_past_pages_although_a_source_of_its_site_is_down() {
     assert_fall_pages_in_a_gap(Caveat::SourceDown);
 }
 
-/// See journal/bugs/gap-pages-a-comparison-of-windows.md.
 #[test]
-#[should_panic(expected = "the fall has not paged")]
 fn a_fall_against_the_past_pages_although_its_site_refuses_some_records() {
     assert_fall_pages_in_a_gap(Caveat::LateRecords);
 }
 
-/// See journal/bugs/gap-pages-a-comparison-of-windows.md.
 #[test]
-#[should_panic(expected = "a dead source has paged")]
 fn a_dead_source_pages_no_fall_against_the_past() {
     let (mut stage, set) = with_a_past("below = 0.75");
     stage.windows = [[1_100; 2]; 3];
@@ -916,7 +910,9 @@ fn assert_fall_pages_in_a_gap(cause: Caveat) {
     set(&mut stage, 1_800, 1_800);
     stage.run_to(30.0);
     stage.changes.clear();
-    refuse(&mut stage, cause);
+    let (from, part) = (Stage::tick_ending(30.0), Part::of(0.1));
+    stage.gaps[0] =
+        Gaps::from_iter([Gap { cause, from, through: from, is_growing: true, part, ..Gap::WHOLE }]);
     stage.run_to(50.0);
     set(&mut stage, 0, 1_800);
     stage.run_to(70.0);
@@ -945,9 +941,7 @@ fn a_gap_pages_no_calm_key_for_a_fall_against_the_past() {
     assert_eq!(told(&stage), [""; 0], "the gap has paged");
 }
 
-/// See journal/bugs/kept-page-waits-for-a-bystanders-source.md.
 #[test]
-#[should_panic(expected = "a bystander holds the page")]
 fn a_page_that_was_kept_through_maintenance_resolves_beside_a_bystanders_dead_source() {
     let mut stage = kept_for_an_excused_site(&totals("above = 270")[0]);
     let from = Stage::tick_ending(80.0);
@@ -967,15 +961,14 @@ fn a_page_that_was_kept_through_maintenance_resolves_beside_a_bystanders_dead_so
     assert_eq!(told(&stage), ["firing", "resolved"], "a bystander holds the page");
 }
 
-/// See journal/bugs/woken-site-pages-a-fall.md.
 #[test]
-#[should_panic(expected = "its restart has paged")]
 fn a_quick_restart_just_after_a_pause_pages_no_low_total() {
     let [paused, restarted] = [false, true].map(|restarts| {
         let mut stage = staged(&totals("below = 270")[0], [100; 3]);
         stage.cut_off.insert((0, 0));
         set_totals(&mut stage, [0, 100, 100]);
         stage.run_to(45.0);
+        stage.note_downtime(0, 15_000);
         bring_back(&mut stage, 0);
         stage.run(100);
         if restarts {

@@ -186,22 +186,27 @@ fn a_total_that_falls_as_records_come_pages_nobody_over_part_of_its_window() {
     assert_eq!((stage.was_uncertain_since(5.0), stage.has_paged()), (true, false));
 }
 
-/// Whether a rule pages once every site has these sums, over the part of its window that it knows.
-fn pages_over_part_of_its_window(value: &str, limit: &str, sums: [i128; 2]) -> bool {
+/// Whether a rule pages once every site has these sums, over the ticks of its window that it has `covered`.
+fn pages_over_part_of_its_window(value: &str, limit: &str, sums: [i128; 2], covered: u64) -> bool {
     let rule = format!("fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = '{value}'\n{limit}");
     let mut stage = Stage::with_config(1, &rule);
     stage.run(5_000);
     assert!(!stage.has_paged(), "{value} is across from the start");
-    (stage.caveat, stage.windows) = (Some(Caveat::ShortLog), [sums; 3]);
+    stage.gaps.fill(safezone_protocol::Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(5.0) - covered));
+    stage.windows = [sums; 3];
     stage.run(10_000);
     stage.has_paged()
 }
 
 #[test]
-fn a_share_that_is_written_with_totals_pages_over_part_of_its_window() {
-    assert!(pages_over_part_of_its_window("sum(x) / count()", "below = 0.9", [100, 10]));
-    assert!(pages_over_part_of_its_window("sum(x) / count()", "below = 0.9", [100, 0]));
-    assert!(!pages_over_part_of_its_window("count()[1m] / count()[10m]", "above = 1.5", [10, 100]));
+fn a_share_that_is_written_with_totals_pages_once_it_has_covered_unseen_for() {
+    for (sums, covered) in [[100, 10], [100, 0]].into_iter().flat_map(|it| [(it, 0), (it, 1_200)]) {
+        assert_eq!(
+            pages_over_part_of_its_window("sum(x) / count()", "below = 0.9", sums, covered),
+            covered > 0
+        );
+    }
+    assert!(!pages_over_part_of_its_window("count()[1m] / count()[10m]", "above = 1.5", [10, 100], 0));
 }
 
 #[test]
@@ -221,8 +226,8 @@ fn a_band_around_a_constant_pages_nobody_over_part_of_its_window() {
 #[test]
 fn a_total_that_is_0_over_the_part_of_its_window_that_is_known_pages_nobody() {
     for sums in [[0, 0], [10, 0]] {
-        assert!(!pages_over_part_of_its_window("1000 - sum(x)", "above = 0", sums), "{sums:?}");
-        assert!(!pages_over_part_of_its_window("sum(x)", "below = 1", sums), "{sums:?}");
+        assert!(!pages_over_part_of_its_window("1000 - sum(x)", "above = 0", sums, 0), "{sums:?}");
+        assert!(!pages_over_part_of_its_window("sum(x)", "below = 1", sums, 0), "{sums:?}");
     }
 }
 
@@ -421,8 +426,8 @@ fn a_new_rule_on_a_new_field_does_not_page_on_a_customers_first_records() {
     }
     assert!(!stage.has_paged(), "a healthy customer has paged");
     (0..3).for_each(|site| stage.set(site, "acme", [100, 100]));
-    stage.run(60_000);
-    assert!(stage.has_paged(), "more failures than a whole window may have do not page");
+    stage.run_to(143.0);
+    assert!(stage.has_paged(), "it does not page once it has covered two minutes");
 }
 
 /// A healthy site's shipper has reported a loss long ago. The customer fails 15% of all records, against a limit of 10%.
@@ -442,21 +447,21 @@ fn a_shippers_gap_that_has_ended_hides_no_crossing() {
 }
 
 #[test]
-fn a_new_rule_on_a_new_field_pages_for_a_steady_mean_that_is_just_across() {
+fn a_new_rule_on_a_new_field_pages_for_a_steady_mean_once_it_has_covered_unseen_for() {
     let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 85";
     let mut stage = Stage::with_config(1, rule);
     stage.run_to(20.0);
     stage.gaps.fill(safezone_protocol::Gaps::up_to(Caveat::LacksField("x".into()), Stage::tick_ending(20.0)));
     stage.run(3_000);
     stage.windows = [[100, 9_200]; 3];
-    stage.run(3_000);
+    stage.run_to(139.0);
+    assert!(!stage.has_paged());
+    stage.run_to(143.0);
     assert!(stage.has_paged());
 }
 
 /// Records say 20, but for one in 500 that says 10,000. One of those is among the first 30 that have the field.
-/// See journal/bugs/new-rule-waits-two-minutes-on-steady-records.md.
 #[test]
-#[should_panic(expected = "a healthy mean has paged")]
 fn a_new_rule_on_a_new_field_does_not_page_for_one_record_of_a_long_tail() {
     let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 85";
     let mut stage = Stage::with_config(1, rule);

@@ -187,16 +187,26 @@ fn keep_firing_for_survives_a_pause_that_is_longer_than_the_shortest_lease() {
 fn keep_firing_for_does_not_run_while_the_site_that_fails_is_away() {
     let mut stage = Stage::with_config(1, &config("3s", "keep_firing_for = '20s'"));
     stage.windows[1] = SKEWED;
-    stage.run_to(5.0);
-    stage.windows[1] = CALM;
     stage.run_to(10.0);
     stage.cut_off.insert((1, 0));
-    stage.windows[1] = SKEWED;
     stage.run_to(28.0);
     stage.windows[1] = CALM;
     stage.run_to(30.0);
     stage.cut_off.clear();
     assert_first(&stage.run_to(60.0), "SAFE", 48.0..=56.0);
+}
+
+#[test]
+fn keep_firing_for_goes_on_while_a_site_that_was_seen_to_recover_is_away() {
+    let mut stage = Stage::with_config(1, &config("3s", "keep_firing_for = '20s'"));
+    stage.windows[1] = SKEWED;
+    stage.run_to(5.0);
+    stage.windows[1] = CALM;
+    stage.run_to(10.0);
+    stage.cut_off.insert((1, 0));
+    stage.run_to(30.0);
+    stage.cut_off.clear();
+    assert_first(&stage.run_to(60.0), "SAFE", 30.0..=33.0);
 }
 
 #[test]

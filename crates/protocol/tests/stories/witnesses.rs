@@ -53,18 +53,17 @@ fn a_key_fires_once_it_has_no_witness_and_until_it_is_forgotten() {
 #[test]
 fn a_witness_that_is_away_for_a_minute_pages_nobody_and_one_that_stays_away_does() {
     let mut stage = settled(10);
-    stage.cut_off.insert((2, 0));
-    stage.run(15_000);
     (0..2).for_each(|site| stage.set(site, "key-7", [0, 0]));
-    stage.run(45_000);
+    stage.run(15_000);
+    stage.cut_off.insert((2, 0));
+    stage.run(60_000);
     assert_eq!(told(&stage), [""; 0]);
-    stage.run(80_000);
+    // The records that it left behind are in the window for this long.
+    stage.run(560_000);
     assert_eq!(told(&stage), ["firing"]);
 }
 
-/// A known issue: see journal/bugs/silent-key-waits-for-a-large-site.md.
 #[test]
-#[should_panic(expected = "it waits for a site that never had it")]
 fn a_silent_key_pages_at_once_beside_a_missing_site_that_never_had_it() {
     let mut stage = settled(10);
     stage.set(0, "new", [1_000; 2]);

@@ -1,85 +1,128 @@
-//! An alert's state in a record, and what becomes of one from before incidents were stored.
+//! An alert's state in a record, and what becomes of one that an earlier release has stored.
 
-use safezone_protocol::store::{AlertState, Blame, Page, Recovery, Wait};
+use safezone_protocol::store::{AlertState, Recovery, Track, Verdicts, Wait};
 use safezone_protocol::{BlindSpot, Incident, Phase, Reason, SiteId, Tick};
 
 use super::schema;
 
 impl From<&AlertState> for schema::AlertState {
     fn from(state: &AlertState) -> Self {
+        let AlertState { incident, opening, seen, ending, ref verdicts, .. } = *state;
+        Self {
+            unknown: state.unknown.map(|why| (&Reason::from(why)).into()),
+            wait_fingerprints: Some(state.fingerprint),
+            changed: state.changed.0,
+            gap: state.gap,
+            keeps_up: state.keeps_up,
+            status: state.status.as_deref().map(|status| Box::new(status.into())),
+            ..(&Track { incident, opening, seen, ending, verdicts: verdicts.clone() }).into()
+        }
+    }
+}
+
+impl From<&Track> for schema::AlertState {
+    fn from(Track { incident, opening, seen, ending, verdicts }: &Track) -> Self {
         let wait = |wait: Wait| schema::Wait { since: wait.since.0, seen: wait.seen.0 };
         let recovery =
             |it: Recovery| (it != Recovery::NotBegun).then(|| schema::Recovery { wait: it.wait().map(wait) });
         Self {
-            incident: state.incident.map(Into::into),
-            unknown: state.unknown.map(|why| (&Reason::from(why)).into()),
-            opening: state.opening.map(wait),
-            seen: recovery(state.seen),
-            presumed: recovery(state.presumed),
-            holders: state.holders.iter().map(|site| site.0).collect(),
-            movers: state.movers.iter().map(|mover| mover.site.0).collect(),
-            mover_parts: state.movers.iter().map(|mover| mover.part).collect(),
-            wait_fingerprints: Some(state.fingerprint),
-            changed: state.changed.0,
-            gap: state.gap,
-            is_across_again: state.is_across_again,
-            keeps_up: state.keeps_up,
-            withheld: if let Page::Withheld { incident, .. } = state.page {
-                Some(incident.into())
-            } else {
-                None
-            },
-            is_kept: matches!(state.page, Page::Kept { .. }),
-            relapses_until: state.relapses_until.0,
-            is_theirs: state.is_theirs,
-            has_own_wait: matches!(state.page, Page::Pending { .. }),
-            free_since: match state.page {
-                Page::Kept { free_since }
-                | Page::Withheld { free_since, .. }
-                | Page::Pending { free_since } => free_since.map(|it| it.0),
-                Page::Follows => None,
-            },
+            incident: incident.map(Into::into),
+            opening: opening.map(wait),
+            seen: recovery(*seen),
+            ending: recovery(*ending),
+            holders: verdicts.awaited.iter().map(|site| site.0).collect(),
+            verdicts: Some(schema::Verdicts {
+                explainers: verdicts.explainers.iter().map(|(site, _)| site.0).collect(),
+                explainers_left: verdicts.explainers.iter().map(|(_, since)| since.0).collect(),
+                unconfirmed_since: verdicts.unconfirmed_since.map(|tick| tick.0),
+                takers: verdicts.takers.iter().map(|site| site.0).collect(),
+                back_since: verdicts.back_since.map(|tick| tick.0),
+                first_opened: verdicts.first_opened.map(|tick| tick.0),
+                lack_explainers: verdicts.lack_explainers,
+            }),
             ..Self::default()
+        }
+    }
+}
+
+impl From<&schema::AlertState> for Track {
+    fn from(stored: &schema::AlertState) -> Self {
+        let wait = |wait: &schema::Wait| Wait { since: Tick(wait.since), seen: Tick(wait.seen) };
+        let recovery =
+            |it: &schema::Recovery| it.wait.as_ref().map(wait).map_or(Recovery::Done, Recovery::Waiting);
+        let sites = |numbers: &[u32]| Vec::from_iter(numbers.iter().copied().map(SiteId));
+        let verdicts = stored.verdicts.as_ref().map(|it| Verdicts {
+            explainers: sites(&it.explainers)
+                .into_iter()
+                .zip(it.explainers_left.iter().copied().map(Tick))
+                .collect(),
+            unconfirmed_since: it.unconfirmed_since.map(Tick),
+            takers: sites(&it.takers),
+            awaited: Vec::new(),
+            back_since: it.back_since.map(Tick),
+            first_opened: it.first_opened.map(Tick),
+            lack_explainers: it.lack_explainers,
+        });
+        Self {
+            incident: stored.incident.clone().map(Into::into),
+            opening: stored.opening.as_ref().map(wait),
+            seen: stored.seen.as_ref().map(recovery).unwrap_or_default(),
+            ending: stored.ending.as_ref().map(recovery).unwrap_or_default(),
+            verdicts: Verdicts { awaited: sites(&stored.holders), ..verdicts.unwrap_or_default() },
         }
     }
 }
 
 impl From<schema::AlertState> for AlertState {
     fn from(stored: schema::AlertState) -> Self {
-        let wait = |wait: schema::Wait| Wait { since: Tick(wait.since), seen: Tick(wait.seen) };
-        let recovery = |it: schema::Recovery| it.wait.map(wait).map_or(Recovery::Done, Recovery::Waiting);
-        let reason = stored.unknown.map(Reason::from);
-        let free_since = stored.free_since.map(Tick);
-        let movers = stored.movers.into_iter().zip(stored.mover_parts);
+        let reason = stored.unknown.clone().map(Reason::from);
+        let page = Track::from(&stored);
+        let tracks = match stored.verdicts {
+            Some(_) => [page.clone(), stored.status.as_deref().map_or(page, Track::from)],
+            None => from_one_track(page, &stored),
+        };
         let state = Self {
-            incident: stored.incident.map(Into::into),
-            unknown: match reason {
+            // An incident that a restore had put in doubt is held until it is judged.
+            unknown: match reason.as_ref().filter(|_| tracks[1].incident.is_none()) {
                 Some(Reason::UnknownPast) => Some(BlindSpot::UnknownPast),
-                Some(Reason::Incomplete(site, _)) => Some(BlindSpot::Unwatched(site)),
+                Some(Reason::Incomplete(site, _)) => Some(BlindSpot::Unwatched(*site)),
                 _ => None,
             },
-            opening: stored.opening.map(wait),
-            seen: stored.seen.map(recovery).unwrap_or_default(),
-            presumed: stored.presumed.map(recovery).unwrap_or_default(),
-            holders: stored.holders.into_iter().map(SiteId).collect(),
-            movers: movers.map(|(site, part)| Blame { site: SiteId(site), part }).collect(),
             fingerprint: stored.wait_fingerprints.unwrap_or(stored.fingerprint),
             changed: Tick(stored.changed),
             gap: stored.gap,
-            is_across_again: stored.is_across_again,
             keeps_up: stored.keeps_up,
-            relapses_until: Tick(stored.relapses_until),
-            is_theirs: stored.is_theirs,
-            page: match stored.withheld {
-                Some(incident) => Page::Withheld { incident: incident.into(), free_since },
-                None if stored.is_kept => Page::Kept { free_since },
-                None if stored.has_own_wait => Page::Pending { free_since },
-                None => Page::Follows,
-            },
-        };
+            ..Self::default()
+        }
+        .with_tracks(tracks);
         let Some(tracks) = stored.whole.zip(stored.partial) else { return state };
         let was_blind = reason.is_some() && state.unknown.is_none();
         from_tracks(state, tracks, stored.paged_over.is_some() || was_blind)
+    }
+}
+
+/// The tracks of the page and of the status, from a release that had one for both and said where the page differed. Its incident
+/// is that of the page, and its waits are those of the status.
+fn from_one_track(mut both: Track, stored: &schema::AlertState) -> [Track; 2] {
+    // The sites that held an incident go on holding it, whatever their last words are.
+    both.verdicts.takers.clone_from(&both.verdicts.awaited);
+    both.verdicts.back_since = (!both.verdicts.awaited.is_empty()).then_some(Tick(stored.changed));
+    let Track { opening, seen, ending, .. } = both;
+    let free_since = stored.free_since.map(Tick);
+    let wait = free_since
+        .map(|since| Wait { since, seen: opening.map_or(Tick(stored.changed), |it| it.seen).max(since) });
+    if stored.withheld.is_some() || stored.has_own_wait {
+        let verdicts = Verdicts { lack_explainers: true, ..Verdicts::default() };
+        let status = Track { incident: stored.withheld.clone().map(Into::into), ..both };
+        [Track { opening: wait, verdicts, ..Track::default() }, status]
+    } else if stored.is_kept {
+        let page = Track { opening: None, seen: Recovery::Done, ending: Recovery::NotBegun, ..both };
+        [page, Track { opening, seen, ending, ..Track::default() }]
+    } else if stored.is_across_again {
+        let incident = both.incident.map(|it| it.in_phase(Phase::Open));
+        [both, Track { incident, seen, ending, ..Track::default() }]
+    } else {
+        [both.clone(), both]
     }
 }
 
@@ -97,7 +140,7 @@ fn from_tracks(
     let incident = |phase| Some(Incident::opening_at(state.changed).in_phase(phase));
     if partial.firing {
         let seen = recovery_of(&partial);
-        AlertState { incident: incident(Phase::Open), unknown: None, seen, presumed: seen, ..state }
+        AlertState { incident: incident(Phase::Open), unknown: None, seen, ending: seen, ..state }
     } else if whole.firing || was_kept_open {
         let opening = wait_of(&partial, false);
         AlertState { incident: incident(Phase::Held), unknown: None, opening, seen: Recovery::Done, ..state }

@@ -199,7 +199,6 @@ impl From<Incident> for schema::Incident {
         let phase = match phase {
             Phase::Open => schema::Phase::Open,
             Phase::Held => schema::Phase::Held,
-            Phase::Unknown => schema::Phase::Unknown,
             Phase::Ended => schema::Phase::Ended,
         };
         Self { id: id.0, started_at_unix_ms, phase: phase.into(), value }
@@ -209,9 +208,8 @@ impl From<Incident> for schema::Incident {
 impl From<schema::Incident> for Incident {
     fn from(stored: schema::Incident) -> Self {
         let phase = match stored.phase() {
-            schema::Phase::Open => Phase::Open,
+            schema::Phase::Open | schema::Phase::Unknown => Phase::Open,
             schema::Phase::Held => Phase::Held,
-            schema::Phase::Unknown => Phase::Unknown,
             schema::Phase::Ended => Phase::Ended,
         };
         Self {

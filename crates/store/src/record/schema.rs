@@ -431,6 +431,7 @@ pub struct AlertState {
     pub gap: u64,
     #[prost(message, optional, tag = "9")]
     pub incident: Option<Incident>,
+    /// The sites that its incident has waited for.
     #[prost(uint32, repeated, tag = "10")]
     pub holders: Vec<u32>,
     #[prost(message, optional, tag = "11")]
@@ -438,15 +439,13 @@ pub struct AlertState {
     #[prost(message, optional, tag = "12")]
     pub seen: Option<Recovery>,
     #[prost(message, optional, tag = "13")]
-    pub presumed: Option<Recovery>,
-    #[prost(uint32, repeated, tag = "14")]
-    pub movers: Vec<u32>,
-    #[prost(uint32, repeated, tag = "15")]
-    pub mover_parts: Vec<u32>,
+    pub ending: Option<Recovery>,
+    /// Only read. Tags 14, 15, 24 and 25 are not used any more.
     #[prost(bool, tag = "16")]
     pub is_across_again: bool,
     #[prost(bool, tag = "17")]
     pub keeps_up: bool,
+    /// Only read, as are the next three. An earlier release has stored these where a page differed from its status.
     #[prost(message, optional, tag = "20")]
     pub withheld: Option<Incident>,
     #[prost(bool, tag = "21")]
@@ -455,10 +454,30 @@ pub struct AlertState {
     pub free_since: Option<u64>,
     #[prost(bool, tag = "23")]
     pub has_own_wait: bool,
-    #[prost(uint64, tag = "24")]
-    pub relapses_until: u64,
-    #[prost(bool, tag = "25")]
-    pub is_theirs: bool,
+    /// A state with none is from an earlier release.
+    #[prost(message, optional, tag = "40")]
+    pub verdicts: Option<Verdicts>,
+    /// The incident, the waits and the verdicts of its status, if those differ.
+    #[prost(message, optional, boxed, tag = "41")]
+    pub status: Option<Box<AlertState>>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Verdicts {
+    #[prost(uint32, repeated, tag = "1")]
+    pub explainers: Vec<u32>,
+    #[prost(uint64, repeated, tag = "2")]
+    pub explainers_left: Vec<u64>,
+    #[prost(uint64, optional, tag = "3")]
+    pub unconfirmed_since: Option<u64>,
+    #[prost(uint32, repeated, tag = "4")]
+    pub takers: Vec<u32>,
+    #[prost(uint64, optional, tag = "5")]
+    pub back_since: Option<u64>,
+    #[prost(uint64, optional, tag = "6")]
+    pub first_opened: Option<u64>,
+    #[prost(bool, tag = "7")]
+    pub lack_explainers: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -1,6 +1,6 @@
 //! Runs of changes and states that are stored in columns.
 
-use safezone_protocol::store::{AlertState, Blame};
+use safezone_protocol::store::{AlertState, Verdicts};
 use safezone_protocol::{AlertId, Group, Incident, Phase, Reason};
 use safezone_store::record::decompress;
 
@@ -48,10 +48,10 @@ fn storm(variety: Option<u64>) -> Commit {
         } else {
             Status::Firing(found)
         };
-        let movers = Vec::from_iter(differs("movers").then_some(Blame { site: SiteId(799), part: 10_000 }));
+        let takers = Vec::from_iter(differs("takers").then_some(SiteId(799)));
         let state = AlertState {
             incident,
-            movers,
+            verdicts: Verdicts { takers, ..Verdicts::default() },
             changed: Tick(dice("tick") % 50),
             gap: differs("gap").into(),
             ..AlertState::default()

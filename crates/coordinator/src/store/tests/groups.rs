@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use safezone_protocol::store::{AlertState, Blame, Maintenance, Recovery, Wait};
+use safezone_protocol::store::{AlertState, Maintenance, Recovery, Wait};
 use safezone_protocol::timing::{CUT_DEADLINE_MS, READ_LEASE_MS};
 use safezone_protocol::{
     AlertId, BlindSpot, Caveat, Group, Mode, Mover, Reason, RegionMover, RuleView, View,
@@ -322,8 +322,13 @@ fn why_an_alert_is_not_safe_and_how_the_fleet_last_changed_are_stored() {
         let mut commit = specimen();
         let state = commit.alerts[0].1.as_mut().unwrap();
         (state.unknown, state.changed, state.gap) = (Some(unknown), Tick(4), 50);
-        state.presumed = Recovery::Waiting(Wait { since: Tick(6), seen: Tick(7) });
-        (state.holders, state.movers) = (vec![SiteId(2)], vec![Blame { site: SiteId(3), part: 900 }]);
+        state.ending = Recovery::Waiting(Wait { since: Tick(6), seen: Tick(7) });
+        (state.verdicts.awaited, state.verdicts.takers) = (vec![SiteId(2)], vec![SiteId(3)]);
+        (state.verdicts.back_since, state.verdicts.first_opened) = (Some(Tick(5)), Some(Tick(2)));
+        let mut status = safezone_protocol::store::Track::default();
+        (status.verdicts.explainers, status.verdicts.unconfirmed_since) =
+            (vec![(SiteId(4), Tick(3))], Some(Tick(4)));
+        state.status = Some(Box::new(status));
         let fleet = Arc::make_mut(commit.fleet.as_mut().unwrap());
         (fleet.regrouped_before, fleet.sites[0].excused_since) = (Tick(3), Tick(4));
         fleet.former.insert(SiteId(0), fleet.sites[0].clone());

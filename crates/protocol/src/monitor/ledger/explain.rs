@@ -12,8 +12,7 @@ use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::Scope;
 use crate::monitor::evidence::{Comparison, SumsBySite};
 use crate::monitor::prover::{Slot, Source};
-use crate::monitor::stand_ins::Rows;
-use crate::store::Blame;
+use crate::monitor::rows::Rows;
 use crate::{Cut, Decision, SiteId};
 
 /// Comparing a key's sites takes a judgement for each. One cut gets this many, and further keys go without.
@@ -75,23 +74,8 @@ impl LedgerProver {
         self.tally(bucket).is_exact().then(|| rows.collect())
     }
 
-    /// A key's firing margin at each site of the round that has stated it, or the floor that follows it.
-    pub(super) fn firing_margins(&self, id: KeyId) -> Vec<(SiteId, f64)> {
-        let (bucket, zones) = (self.hashing.bucket(id), self.zones_of(id));
-        let margin = |(site, statement)| match statement {
-            Statement::Fires { key, floor, .. } if key == id => Some((site, floor as f64)),
-            Statement::Pushes(rows) => Some((site, zones?.firing(0.0, &rows.get(id, self.dims())?))),
-            _ => None,
-        };
-        self.book.cells(bucket).filter(|(site, _)| self.book.counts(*site)).filter_map(margin).collect()
-    }
-
-    pub(super) fn add_movers(
-        &self,
-        decisions: Vec<(Slot, &mut Decision)>,
-        scope: &Scope,
-    ) -> Vec<(Slot, Vec<Blame>)> {
-        let (mut compared, mut blames) = (0, Vec::new());
+    pub(super) fn add_movers(&self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope) -> bool {
+        let mut compared = 0;
         let mut across =
             decisions.into_iter().filter(|(_, it)| it.across && self.at_hand.has(&it.cut)).peekable();
         while compared < COMPARED_SITES && across.peek().is_some() {
@@ -99,22 +83,14 @@ impl LedgerProver {
             let count = (COMPARED_SITES - compared).div_ceil(self.feeds.len().max(SITES_MIN));
             let some = Vec::from_iter(across.by_ref().take(count));
             let workers = self.crew.workers.for_statements(some.len() * self.feeds.len());
-            let found = workers.map(some, |(slot, it)| Some((slot, self.compare_sites(slot, it, scope)?)));
-            for (slot, (sites, found)) in found.into_iter().flatten() {
-                blames.push((slot, found));
-                compared += sites.max(SITES_MIN);
-            }
+            let sites = workers.map(some, |(slot, it)| self.compare_sites(slot, it, scope));
+            compared += sites.into_iter().flatten().map(|sites| sites.max(SITES_MIN)).sum::<usize>();
         }
-        blames
+        compared > 0
     }
 
     /// Gives a decision its movers, if its parts are at hand. Also gives how many sites have a part.
-    fn compare_sites(
-        &self,
-        slot: Slot,
-        decision: &mut Decision,
-        scope: &Scope,
-    ) -> Option<(usize, Vec<Blame>)> {
+    fn compare_sites(&self, slot: Slot, decision: &mut Decision, scope: &Scope) -> Option<usize> {
         let (id, value) = (self.named.id(slot), decision.value?);
         let pushed = self.at_hand.listed_on(&decision.cut).and_then(|_| self.pushed_parts(id));
         let parts = pushed.or_else(|| Some(self.at_hand.answers_on(&decision.cut)?.parts(id).collect()))?;
@@ -126,7 +102,7 @@ impl LedgerProver {
         let comparison = Comparison { condition, total: &decision.sums, value, rose };
         let found = comparison.movers(&parts, &BTreeMap::new(), scope);
         (decision.movers, decision.regions, decision.compares_sites) = (found.movers, found.regions, true);
-        Some((parts.len(), found.blames))
+        Some(parts.len())
     }
 
     /// One site's sums of these keys, in a cut whose parts are at hand.

@@ -9,7 +9,7 @@ use super::LedgerProver;
 use super::feed::Feed;
 use crate::message::ledger::Window;
 use crate::message::ledger::{KeyId, Statement, Sums};
-use crate::monitor::cut::source_of;
+use crate::monitor::cut::{holes_in, source_of};
 use crate::monitor::prover::{Crowded, Finding, Round, Slot, Source};
 use crate::monitor::{Keys, Scope};
 use crate::{Caveat, Inputs, KeySet, Now, Reason, SiteId, Tick};
@@ -129,6 +129,7 @@ impl LedgerProver {
         };
         let windows = windows_at(&self.feeds, self.tick);
         let reading = Reading::new(&self.rule, &windows, scope);
+        let holes = holes_in(windows.iter().map(|(site, window)| (*site, &window.gaps)));
         let exact = |exact| self.exact_finding(&reading, exact, keys);
         let firing = listed.firing.into_iter().map(|slot| (slot, Finding::Proved { across: true }));
         let mut findings = Vec::from_iter(listed.exact.into_iter().map(exact).chain(firing));
@@ -182,6 +183,7 @@ impl LedgerProver {
             is_fresh,
             has_other_sites,
             flaw,
+            holes,
             unwatched,
             returned,
             still_across: listed.still_across,

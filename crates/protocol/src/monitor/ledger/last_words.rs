@@ -1,4 +1,4 @@
-//! What a site last stated, for the kernel to stand in with while the site is missing or its sums have a gap.
+//! What a site last stated, which is its last word while it is missing or its sums have a gap.
 
 use std::collections::BTreeMap;
 
@@ -6,9 +6,9 @@ use safezone_zones::KeyZones;
 
 use super::LedgerProver;
 use crate::message::ledger::{KeyId, Statement, Sums};
-use crate::monitor::add_up;
-use crate::monitor::stand_ins::{LastWord, add_scaled, may_fire_on_silence};
-use crate::{Caveat, SiteId, Tick};
+use crate::monitor::pages::LastWord;
+use crate::monitor::{add_up, may_fire_on_silence};
+use crate::{Caveat, SiteId};
 
 /// The rows of one last word.
 #[derive(Default)]
@@ -57,25 +57,16 @@ impl LedgerProver {
         self.book.held_by(site) + self.named.count_of_note()
     }
 
-    /// A guess at a site's sums from its floor under a key that fires. What it last pushed says nothing once it has begun to
-    /// fail, or fails far more. Failing sums are then scaled to the floor, its own if it has had any.
+    /// The sums that a site last pushed of a key that now fires on floors, unless its `floor` shows that they have grown or
+    /// shrunk since. A new floor is a quarter under its margin, and is raised before it is under half.
     fn sums_behind(&self, site: SiteId, key: KeyId, floor: i64) -> Option<Sums> {
-        let (bucket, mut sums) = (self.hashing.bucket(key), Sums::from_elem(0, self.dims()));
-        let last_pushed = |site| match self.book.before_firing(bucket, site) {
+        let sums = match self.book.before_firing(self.hashing.bucket(key), site) {
             Some(Statement::Pushes(rows)) => rows.get(key, self.dims()),
-            _ => self.row_at(site, key),
+            _ => None,
         };
-        let Some(zones) = self.zones_of(key).filter(|_| floor > 0) else {
-            return last_pushed(site).or(Some(sums));
-        };
-        let pushed = [site].into_iter().chain(self.book.holders(bucket)).filter_map(last_pushed);
-        let (margin, like) =
-            pushed.map(|it| (zones.firing(0.0, &it), it)).find(|(margin, _)| *margin > 0.0)?;
-        // A new floor is a quarter under its margin, and is raised before it is under half.
-        let fits = (floor as f64..=2.0 * floor as f64).contains(&margin);
-        let times = if fits { 1.0 } else { floor.saturating_add(floor / 3) as f64 / margin };
-        add_scaled(&self.rule, &mut sums, &like, std::iter::repeat(times));
-        Some(sums)
+        let sums = sums.unwrap_or_else(|| Sums::from_elem(0, self.dims()));
+        let margin = self.zones_of(key)?.firing(0.0, &sums);
+        (floor <= 0 || (floor as f64..=2.0 * floor as f64).contains(&margin)).then_some(sums)
     }
 
     pub(super) fn last_words_of(&self, sites: &[SiteId]) -> Vec<(SiteId, LastWord)> {
@@ -107,9 +98,12 @@ impl LedgerProver {
                             );
                         }
                     }
-                    Statement::Fires { key, floor, .. } => {
-                        draft.sums.extend(self.sums_behind(*site, key, floor).map(|sums| (key, sums)));
-                    }
+                    Statement::Fires { key, floor, .. } => match self.sums_behind(*site, key, floor) {
+                        Some(sums) => draft.sums.push((key, sums)),
+                        None => draft
+                            .floors
+                            .extend(self.zones_of(key).map(|it| (key, [-(floor as f64) * it.unit()]))),
+                    },
                     Statement::Lends { key, floor } | Statement::Owes { key: Some(key), floor }
                         if floor < 0 =>
                     {
@@ -160,7 +154,7 @@ impl LedgerProver {
                     && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
                 is_of_some_keys: !stated.terms.pushes_all,
                 totals: draft.totals.drain(..).collect(),
-                totals_tick: Tick(u64::MAX),
+                totals_tick: self.tick,
                 floors: draft.floors.into_iter().collect(),
                 ..LastWord::default()
             };

@@ -9,8 +9,8 @@ use safezone_rules::GroupKey;
 use super::findings::has_records;
 use super::{LedgerMonitor, LedgerProver};
 use crate::message::ledger::{KeyId, Statement};
+use crate::monitor::pages::memory_ticks;
 use crate::monitor::prover::Slot;
-use crate::monitor::stand_ins::memory_ticks;
 use crate::monitor::{Keys, LastSums, Scope};
 use crate::{Now, SiteId};
 
@@ -86,7 +86,9 @@ impl LedgerProver {
                 return stated.is_none_or(|it| it.window.is_blank() || !it.terms.pushes_all);
             }
             // A site that is missing may have shared the key with one that is away on maintenance.
-            let away = scope.gone_since(*site, self.tick).filter(|_| !scope.missing.is_empty());
+            let away = scope
+                .gone_since(*site, self.tick - self.rule.unseen_for_ticks())
+                .filter(|_| !scope.missing.is_empty());
             let Some(since) = away else {
                 return scope.members.binary_search(site).is_ok();
             };

@@ -63,12 +63,13 @@ use self::query::Query;
 use self::seats::Seats;
 use self::unsent::Unsent;
 use super::left_out::LeftOut;
+use super::pages::LastWord;
 use super::prover::{Need, Parts, Prover, Round, Slot, Wanted};
-use super::stand_ins::{KeyId, LastWord, Rows};
+use super::rows::{KeyId, Rows};
 use super::{Keys, Monitor, Regrouping, Scope, Subject};
 use crate::cadence::Cadence;
 use crate::message::ledger::{self, Bucket, Hashing};
-use crate::store::{Blame, Fleet};
+use crate::store::Fleet;
 use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS, Schedule};
 use crate::workers::Crew;
 use crate::{Bounds, Cut, Decision, Now, Reason, SiteId, Tick, Workers};
@@ -487,7 +488,7 @@ impl Prover for LedgerProver {
         )
     }
 
-    fn explain(&mut self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope) -> Vec<(Slot, Vec<Blame>)> {
+    fn explain(&mut self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope) -> bool {
         self.add_movers(decisions, scope)
     }
 
@@ -501,10 +502,6 @@ impl Prover for LedgerProver {
 
     fn has_seen_every_key(&self) -> bool {
         self.has_seen_every_key
-    }
-
-    fn excesses(&self, slot: Slot) -> Vec<(SiteId, f64)> {
-        self.firing_margins(self.named.id(slot))
     }
 
     fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {

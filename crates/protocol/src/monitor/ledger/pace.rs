@@ -183,15 +183,16 @@ impl LedgerProver {
         if self.query.is_some() || self.unsent.holds_up_round() || self.owing().next().is_some() {
             return None;
         }
-        let returning = scope.returning(now, self.tick);
+        let returning = scope.returning(self.tick);
         // A site that was still missing then has yet to push those keys, and would have had no part in that round.
-        for late in returning.iter().filter(|it| it.tick > self.tick && !self.veterans.contains_key(&it.site))
+        for (late, _) in
+            returning.iter().filter(|(site, tick)| *tick > self.tick && !self.veterans.contains_key(site))
         {
-            self.feeds.entry(late.site).and_modify(|feed| feed.skipped = Some(self.tick));
+            self.feeds.entry(*late).and_modify(|feed| feed.skipped = Some(self.tick));
         }
         let has_spoken_or_was_away = |(site, feed): (&SiteId, &Feed)| match feed.stated_at(self.tick) {
             Some(stated) => !stated.window.is_blank(),
-            None => !feed.is_present || returning.iter().any(|it| it.site == *site),
+            None => !feed.is_present || returning.iter().any(|(it, _)| it == site),
         };
         if !self.feeds.iter().all(has_spoken_or_was_away) || self.waiting_at(self.tick, keys).next().is_none()
         {

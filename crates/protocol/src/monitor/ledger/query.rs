@@ -10,7 +10,7 @@ use super::findings;
 use super::named::Named;
 use crate::message::ledger::Window;
 use crate::message::ledger::{Answer, Bucket, Hashing, KeyId, Rows, Sums};
-use crate::monitor::cut::source_of;
+use crate::monitor::cut::{holes_in, source_of};
 use crate::monitor::prover::{Round, Slot, Source};
 use crate::monitor::{Keys, PendingCut, Scope};
 use crate::{Inputs, LogId, Now, SiteId, Tick, Workers};
@@ -177,7 +177,8 @@ impl Answers {
             });
             let (source, flaw) = source_of(layer.tick, inputs, scope);
             let source = if nth + 1 == self.layers.len() { source } else { Source::Past };
-            Round { flaw, ..Round::new(layer.tick, source, findings) }
+            let holes = holes_in(windows.iter().map(|(site, window)| (*site, &window.gaps)));
+            Round { flaw, holes, ..Round::new(layer.tick, source, findings) }
         };
         self.layers.iter().enumerate().map(round).collect()
     }

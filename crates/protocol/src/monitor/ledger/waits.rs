@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::LedgerProver;
 use super::findings::{Reading, windows_at};
 use crate::Tick;
+use crate::monitor::cut::holes_in;
 use crate::monitor::prover::{Round, Slot, Source};
 use crate::monitor::{Keys, Scope};
 
@@ -25,7 +26,9 @@ impl LedgerProver {
         scope: &Scope,
         keys: &Keys,
     ) -> Round {
-        let reading = Reading::new(&self.rule, &windows_at(&self.feeds, self.tick), scope);
+        let windows = windows_at(&self.feeds, self.tick);
+        let reading = Reading::new(&self.rule, &windows, scope);
+        let holes = holes_in(windows.iter().map(|(site, window)| (*site, &window.gaps)));
         let if_across = |slot: Slot| {
             let id = self.named.id(slot);
             let tally = Some(self.tally(self.hashing.bucket(id))).filter(|tally| tally.is_exact())?;
@@ -34,7 +37,7 @@ impl LedgerProver {
         };
         let unseen = slots.filter(|slot| keys.waits_seen(*slot).all(|seen| seen < self.tick));
         let (source, flaw) = self.source(scope);
-        Round { flaw, ..Round::new(self.tick, source, unseen.filter_map(if_across).collect()) }
+        Round { flaw, holes, ..Round::new(self.tick, source, unseen.filter_map(if_across).collect()) }
     }
 
     /// A cut of the keys whose waits are over, ahead of a round that has steps to take. Their deadline can be much nearer

@@ -7,11 +7,10 @@ use safezone_zones::Condition;
 
 use crate::message::Sample;
 use crate::monitor::Scope;
-use crate::monitor::cut::{add_up, source_of};
+use crate::monitor::cut::{add_up, holes_in, source_of};
 use crate::monitor::evidence::{Comparison, Explanation, SumsBySite};
 use crate::monitor::prover::Source;
-use crate::store::Blame;
-use crate::{Caveat, Cut, Decision, Inputs, LogId, Reason, SiteId, Tick};
+use crate::{Caveat, Cut, Decision, Gaps, Inputs, LogId, Reason, SiteId, Tick};
 
 /// One site's part of a cut.
 #[derive(Clone, Debug)]
@@ -72,6 +71,10 @@ impl CompletedCut {
         }
     }
 
+    pub(super) fn holes(&self) -> Vec<(SiteId, Gaps)> {
+        holes_in(self.parts.iter().map(|(site, part)| (*site, &part.sample.gaps)))
+    }
+
     /// Whether it says nothing of use, so that another is needed.
     pub fn is_void(&self) -> bool {
         self.inputs.is_none()
@@ -102,36 +105,24 @@ impl CompletedCut {
         Some(narrowed)
     }
 
-    /// Says which sites moved the value of a decision on this cut, since `earlier`. If it is across, gives those to blame.
+    /// Says which sites moved the value of a decision on this cut, since `earlier`.
     pub(super) fn explain(
         &self,
         decision: &mut Decision,
         condition: &Condition,
         scope: &Scope,
         earlier: Option<&Self>,
-    ) -> Vec<Blame> {
+    ) {
         let earlier = earlier.filter(|earlier| earlier.tick < self.tick);
         decision.moved_since = earlier.map(|earlier| earlier.tick);
         decision.earlier_sums = earlier.map(|earlier| earlier.total.clone());
-        let Some(value) = self.value else { return Vec::new() };
-        let compare = |earlier: Option<&Self>| {
-            let rose =
-                value > earlier.and_then(|earlier| earlier.value).unwrap_or(condition.limit.threshold());
-            let earlier = earlier.map(Self::sums_by_site).unwrap_or_default();
-            Comparison { condition, total: &self.total, value, rose }.movers(
-                &self.sums_by_site(),
-                &earlier,
-                scope,
-            )
-        };
-        let Explanation { movers, regions, blames } = compare(earlier);
+        let Some(value) = self.value else { return };
+        let rose = value > earlier.and_then(|earlier| earlier.value).unwrap_or(condition.limit.threshold());
+        let (comparison, earlier) =
+            (Comparison { condition, total: &self.total, value, rose }, earlier.map(Self::sums_by_site));
+        let Explanation { movers, regions } =
+            comparison.movers(&self.sums_by_site(), &earlier.unwrap_or_default(), scope);
         (decision.movers, decision.regions, decision.compares_sites) = (movers, regions, true);
-        match earlier.and_then(|earlier| earlier.value) {
-            _ if !decision.across => Vec::new(),
-            // The move that took the value across came before that cut.
-            Some(value) if condition.limit.is_across(value) => compare(None).blames,
-            _ => blames,
-        }
     }
 
     fn sums_by_site(&self) -> SumsBySite<'_> {

@@ -5,17 +5,11 @@ use std::collections::BTreeMap;
 use safezone_rules::Rule;
 
 use super::{CompletedCut, KEY_ID, Part};
-use crate::monitor::alert::HOLDING_PART;
-use crate::monitor::evidence::{excess_under, parts_of};
+use crate::monitor::evidence::fires_on_silence;
+use crate::monitor::pages::LastWord;
 use crate::monitor::prover::Parts;
-use crate::monitor::stand_ins::{LastWord, fires_on_silence};
 use crate::monitor::{add_up, difference};
-use crate::store::Blame;
-use crate::timing::ABSENCE_TICKS;
-use crate::{SiteId, TICK_MS, Tick};
-
-/// A rise that began longer ago than this is a site's usual traffic.
-const LOW_TICKS: u64 = 600_000 / TICK_MS;
+use crate::{SiteId, Tick};
 
 #[derive(Clone, Debug)]
 struct Newest {
@@ -50,30 +44,25 @@ pub(super) struct Heard {
     last_words: Vec<(SiteId, LastWord)>,
     /// For a total, what they were at the last two of some calm ticks that lie a window apart, the older first.
     earlier: [Option<CompletedCut>; 2],
-    /// The least excess that each site has lately had at two such ticks in a row, and when. One alone may follow a restart.
-    lows: BTreeMap<SiteId, (f64, Tick)>,
+    unseen_for_ticks: u64,
 }
 
 impl Heard {
     pub fn new(rule: &Rule) -> Self {
-        let (by_site, last_words, earlier, lows) = Default::default();
+        let (by_site, last_words, earlier) = Default::default();
         Self {
             by_site,
             total: fires_on_silence(rule).then(|| vec![0; rule.condition.dims()]),
             last_words,
             earlier,
-            lows,
+            unseen_for_ticks: rule.unseen_for_ticks(),
         }
     }
 
     /// The same for a rule with the same sums.
     pub fn under(&self, rule: &Rule) -> Self {
-        let mut heard = Self {
-            earlier: self.earlier.clone(),
-            lows: self.lows.clone(),
-            last_words: self.last_words.clone(),
-            ..Self::new(rule)
-        };
+        let mut heard =
+            Self { earlier: self.earlier.clone(), last_words: self.last_words.clone(), ..Self::new(rule) };
         self.by_site.iter().for_each(|(site, newest)| heard.take(*site, &newest.part));
         heard.by_site.values_mut().for_each(|newest| newest.total.clone_from(&heard.total));
         heard
@@ -88,7 +77,7 @@ impl Heard {
             LastWord::is_outlived((old.log, &old.sample.gaps), (part.log, &part.sample.gaps))
         });
         let earlier = self.by_site.get_mut(&site).and_then(|old| old.earlier.clone());
-        let earlier = earlier.filter(|it| part.sample.tick < it.sample.tick + ABSENCE_TICKS);
+        let earlier = earlier.filter(|it| part.sample.tick < it.sample.tick + self.unseen_for_ticks);
         self.remove(site, is_outlived);
         self.total = self.total.take().map(|total| add_up(total.len(), [&total[..], &part.sample.sums]));
         self.by_site.insert(site, Newest { part: part.clone(), total: self.total.clone(), earlier });
@@ -138,33 +127,7 @@ impl Heard {
             let parts = self.by_site.iter().map(|(site, newest)| (*site, newest.part.clone())).collect();
             self.earlier =
                 [self.earlier[1].take(), Some(CompletedCut::of_newest(tick, parts, &rule.condition))];
-            self.note_lows(rule, tick);
         }
-    }
-
-    fn note_lows(&mut self, rule: &Rule, tick: Tick) {
-        let ([Some(old), Some(new)], excess) = (&self.earlier, excess_under(&rule.condition)) else { return };
-        self.lows.retain(|_, (_, since)| tick < *since + LOW_TICKS);
-        let of = |cut: &CompletedCut, site| excess(&cut.parts.get(site)?.sample.sums);
-        for (site, now) in
-            new.parts.keys().filter_map(|site| Some((*site, of(old, site)?.max(of(new, site)?))))
-        {
-            if self.lows.get(&site).is_none_or(|(low, _)| now <= *low) {
-                self.lows.insert(site, (now, tick));
-            }
-        }
-    }
-
-    /// Each site's part of a total's rise since it was lowest. One that began to fail long before the others has no part of
-    /// the last move.
-    pub fn risen(&self, rule: &Rule, cut: &CompletedCut) -> impl Iterator<Item = Blame> + use<> {
-        let excess = excess_under(&rule.condition);
-        let rise = |(site, part): (&SiteId, &Part)| {
-            Some((*site, excess(&part.sample.sums)? - self.lows.get(site)?.0))
-        };
-        let parts = parts_of(cut.parts.iter().filter_map(rise).collect());
-        // It may be a drift, so the site's last sums can clear it.
-        parts.into_iter().map(|it| Blame { part: it.part.min(2 * HOLDING_PART), ..it })
     }
 
     /// The sums from one or two windows before the alert was last calm.

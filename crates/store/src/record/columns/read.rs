@@ -1,7 +1,7 @@
 //! Reading runs, which stay runs in memory. Each function gives `None` if the columns do not fit together.
 
-use safezone_protocol::store::{AlertState, Blame, OfGroup, OwnState, Run, StateRow};
-use safezone_protocol::{AlertId, Epoch, Group, Incident, SiteId, Tick};
+use safezone_protocol::store::{AlertState, OfGroup, OwnState, Run, StateRow};
+use safezone_protocol::{AlertId, Epoch, Group, Incident, Tick};
 
 use super::{bits_of, value_of};
 use crate::record::published::{FirstChange, OwnChange, Published};
@@ -122,8 +122,9 @@ pub fn read_states<'a>(
         if state.is_some() {
             rest.advance(&mut incident, change.and_then(Published::value))?;
             changed = Tick(changed.0.wrapping_add_signed(next(&mut changed_steps)?));
-            let movers = (0..number()?).map(|_| Some(Blame { site: SiteId(number()?), part: number()? }));
-            own = OwnState { incident, changed, movers: movers.collect::<Option<_>>()? };
+            // An earlier release has stored the sites that it blamed, each with its part.
+            (0..number()?).try_for_each(|_| number().and(number()).map(drop))?;
+            own = OwnState { incident, changed };
         }
         if run.is_full() {
             let group = group_like(&first.group, &labels);

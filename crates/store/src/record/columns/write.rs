@@ -124,10 +124,7 @@ impl<'a> AlertRuns<'a> {
         let Some((last, state)) = last.zip(state) else { return };
         rows.push_incident(last.incident, state.incident, own.and_then(|(_, change)| value_in(change)));
         rows.push_step(|it| &mut it.changed_steps, last.changed.0, state.changed.0);
-        rows.push_number(|it| &mut it.movers, state.movers.len() as u64);
-        for number in state.movers.iter().flat_map(|mover| [mover.site.0, mover.part]) {
-            rows.push_number(|it| &mut it.movers, number.into());
-        }
+        rows.push_number(|it| &mut it.movers, 0);
     }
 
     pub fn finish(mut self) -> Vec<schema::Alert> {

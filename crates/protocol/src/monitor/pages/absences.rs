@@ -1,0 +1,381 @@
+//! Which sites a round lacks, since when, and how much of each window.
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+
+use safezone_rules::{Rule, Window};
+
+use super::last_words::{LastWord, LastWords};
+use crate::monitor::Scope;
+use crate::monitor::evidence::fires_on_silence;
+use crate::monitor::rows::{KeyId, Rows};
+use crate::timing::PROMISE_MS;
+use crate::{Caveat, Gap, GapKind, Gaps, Reason, SiteId, TICK_MS, Tick};
+
+/// The machine runs twice on each finding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::monitor) enum Run {
+    /// A status is exact over the input that counts, so it lacks only missing sites and input that they have lost.
+    Status,
+    /// A page also allows for sites on maintenance, and for holes.
+    Page,
+    /// For the status on a whole cut, which lacks nothing.
+    Whole,
+}
+
+/// One site's absence, from when its sums were last complete until they are again.
+#[derive(Clone, Copy, Debug)]
+struct Absence {
+    /// See [`Absent`] for these five.
+    since: Tick,
+    seen_through: Tick,
+    serial: u64,
+    was_met_under_another_rule: bool,
+    is_of_another_rule: bool,
+    /// Whether the last round had none of its sums, and whether it was unseen there.
+    was_missing: bool,
+    was_unseen: bool,
+    /// Rule 8. It lasts even if the maintenance ends.
+    is_dropped: bool,
+}
+
+/// What one monitor knows of the sites that its rounds lack.
+#[derive(Clone, Debug, Default)]
+pub(in crate::monitor) struct Absences {
+    pub words: LastWords,
+    by_site: BTreeMap<SiteId, Absence>,
+    /// That of the last absence to begin.
+    serial: u64,
+    /// An earlier leader has judged every alert through this tick, and stored its verdicts.
+    judged_through: Tick,
+}
+
+/// A site that is missing from a round, or whose sums have gaps there.
+#[derive(Debug)]
+pub(in crate::monitor) struct Absent<'a> {
+    pub site: SiteId,
+    /// Whether the round has none of its sums, and whether it is away on maintenance too.
+    pub is_missing: bool,
+    pub is_excused: bool,
+    /// Whether it has a hole that is still growing.
+    pub is_draining: bool,
+    /// When it last became unseen.
+    pub since: Tick,
+    /// No cut of a later tick had all of its sums.
+    pub seen_through: Tick,
+    /// Whether it has been unseen for `unseen_for`.
+    pub has_run_out: bool,
+    /// Numbers the absences in the order in which they began, from 1. It is 0 if an earlier leader has met this one.
+    pub serial: u64,
+    /// Whether its last word is from before an edit of the value or the limit, and whether a round had lacked it by then.
+    pub is_of_another_rule: bool,
+    pub was_met_under_another_rule: bool,
+    pub word: Option<&'a LastWord>,
+    /// A hole of its that keeps the rule from being SAFE if it holds a page.
+    pub hole: Option<Reason>,
+    /// For each sum, the part of the last word that fills it: for a status and a page, and the same once the word has run out.
+    weights: [[Vec<f64>; 2]; 2],
+}
+
+impl Absent<'_> {
+    pub fn weights(&self, run: Run, has_run_out: bool) -> &[f64] {
+        &self.weights[usize::from(has_run_out)][usize::from(run == Run::Page)]
+    }
+
+    pub fn counts_in(&self, run: Run) -> bool {
+        match run {
+            Run::Page => true,
+            Run::Status => !self.is_excused && self.weights(run, false).iter().any(|it| *it > 0.0),
+            Run::Whole => false,
+        }
+    }
+
+    pub fn is_unseen_in(&self, run: Run) -> bool {
+        self.is_missing || (self.is_draining && run == Run::Page)
+    }
+
+    /// For each sum, the part of its window that the site is known to have had records for.
+    pub fn left_behind(&self, rule: &Rule, tick: Tick) -> impl Iterator<Item = f64> {
+        rule.windows.iter().map(move |window| part_before(*window, tick, self.seen_through))
+    }
+}
+
+/// The part of a window at `tick` that lies before `end`.
+fn part_before(window: Window, tick: Tick, end: Tick) -> f64 {
+    let ticks = window.ticks_at(tick.0);
+    (end.0.clamp(ticks.start, ticks.end) - ticks.start) as f64 / (ticks.end - ticks.start).max(1) as f64
+}
+
+/// How much of its windows a new rule lacks, since the logs cannot fill them.
+#[derive(Debug)]
+pub(super) struct Young {
+    /// For each sum, the mean over the sites at hand.
+    pub uncovered: Vec<f64>,
+    /// Whether most of those lack something, and have covered less than `unseen_for`.
+    pub is_brief: bool,
+}
+
+/// What one round lacks, for all its keys.
+pub(in crate::monitor) struct Lacks<'a> {
+    pub tick: Tick,
+    /// In order.
+    pub sites: Vec<Absent<'a>>,
+    /// Whether it has no site, all have run out, and others of the fleet are heard. Its windows are then empty.
+    pub are_all_dead: bool,
+    /// That of the last absence to begin.
+    pub serial: u64,
+    /// Whether a page allows for more than a status does.
+    pub has_more_for_pages: bool,
+    /// What an earlier monitor last heard of each site, if this one has only just begun.
+    pub former_words: &'a BTreeMap<SiteId, LastWord>,
+    young: Option<Young>,
+    dropped: Vec<SiteId>,
+    /// The last words of the missing sites that would not have forgotten their silent keys yet.
+    remembering: Vec<&'a LastWord>,
+    /// The sites in the round, in order, each with its own sums once they have been asked for.
+    parts: Vec<(SiteId, OnceCell<Rows>)>,
+    part_of: &'a dyn Fn(SiteId) -> Rows,
+}
+
+impl<'a> Lacks<'a> {
+    pub fn get(&self, site: SiteId) -> Option<&Absent<'a>> {
+        self.sites.binary_search_by_key(&site, |it| it.site).ok().map(|nth| &self.sites[nth])
+    }
+
+    pub fn at_hand(&self) -> impl Iterator<Item = SiteId> {
+        self.parts.iter().map(|(site, _)| *site)
+    }
+
+    pub fn is_at_hand(&self, site: SiteId) -> bool {
+        self.parts.binary_search_by_key(&site, |(site, _)| *site).is_ok()
+    }
+
+    pub fn is_dropped(&self, site: SiteId) -> bool {
+        self.dropped.binary_search(&site).is_ok()
+    }
+
+    pub fn part(&self, site: SiteId, key: KeyId) -> Option<&[i128]> {
+        let nth = self.parts.binary_search_by_key(&site, |(site, _)| *site).ok()?;
+        self.parts[nth].1.get_or_init(|| (self.part_of)(site)).get(key)
+    }
+
+    pub(super) fn young(&self, run: Run) -> Option<&Young> {
+        self.young.as_ref().filter(|_| run != Run::Whole)
+    }
+
+    /// Whether a missing site had a key that fires on silence, and would not have forgotten it yet. It then has no records.
+    pub fn has_taken_along(&self, rule: &Rule, key: KeyId) -> bool {
+        let has_it = |word: &LastWord| {
+            word.sums.get(key).is_some_and(|sums| !word.may_lack_keys || sums.iter().any(|sum| *sum != 0))
+        };
+        self.remembering.iter().any(|word| has_it(word)) && fires_on_silence(rule)
+    }
+}
+
+/// For so long after a site went missing, it may be all that knows of a silent key.
+pub(in crate::monitor) fn memory_ticks(rule: &Rule) -> u64 {
+    rule.span_ticks().max(rule.unseen_for_ticks()) + rule.key_limits.forget_after_ticks
+}
+
+/// Whether a gap is only the time before its rule could be counted.
+fn is_of_youth(gap: &Gap) -> bool {
+    matches!(gap.cause, Caveat::ShortLog | Caveat::LacksField(_) | Caveat::Filling)
+}
+
+impl Absences {
+    pub fn serial(&self) -> u64 {
+        self.serial
+    }
+
+    /// An earlier leader has judged every alert through this tick.
+    pub fn go_on_from(&mut self, tick: Tick) {
+        self.judged_through = tick;
+    }
+
+    /// Goes on from the same groups' monitor from before an edit. After a new value or limit, rule 3 is decided again.
+    pub fn succeed(&mut self, old: &Self, has_same_sums: bool, opens_alike: bool) {
+        if has_same_sums {
+            self.words.succeed(&old.words);
+        }
+        self.by_site.clone_from(&old.by_site);
+        self.serial = 1;
+        self.judged_through = if opens_alike { old.judged_through } else { Tick(0) };
+        for absence in self.by_site.values_mut() {
+            absence.serial = u64::from(!opens_alike);
+            absence.was_met_under_another_rule = true;
+            absence.is_of_another_rule |= !opens_alike;
+        }
+    }
+
+    /// Takes note of what a round at `tick` lacks. It has the sites `at_hand`, and those have these `gaps`.
+    /// If `has_sums` says that the prover has all of a site's sums again, its absence is over.
+    pub fn follow(
+        &mut self,
+        (rule, scope, tick): (&Rule, &Scope, Tick),
+        at_hand: &[SiteId],
+        gaps: &BTreeMap<SiteId, Gaps>,
+        has_sums: Option<&dyn Fn(SiteId) -> bool>,
+    ) {
+        let is_missing = |site: SiteId| at_hand.binary_search(&site).is_err();
+        let holes =
+            |site: SiteId| gaps.get(&site).into_iter().flat_map(Gaps::iter).filter(|gap| !is_of_youth(gap));
+        let lacks = |site: SiteId| is_missing(site) || holes(site).next().is_some();
+        for site in scope.members.iter().copied().filter(|site| lacks(*site)) {
+            let (departure, is_missing) =
+                (scope.departure(site).or(scope.excused_departure(site)), is_missing(site));
+            let growing = holes(site).filter(|gap| gap.is_growing).map(|gap| gap.from).min();
+            let lost = holes(site).find(|gap| gap.cause == Caveat::LostInput).map(|gap| gap.through);
+            let left =
+                if is_missing { departure.map(|it| it.missed) } else { growing.filter(|it| *it > Tick(0)) };
+            let noticed = scope.missing_since(site).or(lost);
+            self.words.use_recalled(rule, site, left.or(noticed).unwrap_or(tick));
+            let word = self.words.of(site);
+            let began = || holes(site).map(|gap| gap.from).filter(|from| *from > Tick(0)).min();
+            // A new leader knows only roughly when a site went missing, unless its last word was stored.
+            let stored = word.map(|(_, since)| since);
+            let since =
+                left.max(stored.filter(|_| is_missing)).or(stored).or(noticed).or_else(began).unwrap_or(tick);
+            let heard = departure.filter(|_| is_missing).map(|it| it.heard.min(it.missed));
+            let seen_through = heard.max(word.map(|(word, _)| word.tick)).or_else(began).unwrap_or_default();
+            let is_unseen = is_missing || growing.is_some();
+            let old = self.by_site.get(&site).copied();
+            let has_left =
+                old.is_none_or(|old| (is_missing && !old.was_missing) || (is_unseen && !old.was_unseen));
+            let mut absence = old.filter(|_| !has_left).unwrap_or_else(|| {
+                let is_met = old.is_none() && since + PROMISE_MS / TICK_MS < self.judged_through;
+                self.serial += 1;
+                let (since, seen_through, is_dropped) = (old.filter(|old| old.was_unseen))
+                    .map_or((since, seen_through, false), |old| {
+                        (old.since, old.seen_through, old.is_dropped)
+                    });
+                Absence {
+                    since,
+                    seen_through,
+                    serial: if is_met { 0 } else { self.serial },
+                    was_met_under_another_rule: false,
+                    is_of_another_rule: false,
+                    was_missing: is_missing,
+                    was_unseen: is_unseen,
+                    is_dropped,
+                }
+            });
+            (absence.was_missing, absence.was_unseen) = (is_missing, is_unseen);
+            // Rule 8.
+            absence.is_dropped |= scope.excused_since(site).is_some_and(|excused| {
+                let is_given_up = departure.is_none() && scope.excluded.binary_search(&site).is_ok();
+                let was_unseen = is_given_up || (!is_missing && absence.since <= excused);
+                is_unseen && (was_unseen || tick >= absence.since + rule.unseen_for_ticks())
+            });
+            self.by_site.insert(site, absence);
+        }
+        let Some(has_sums) = has_sums else { return };
+        let is_member = |site: SiteId| scope.members.binary_search(&site).is_ok();
+        self.by_site.retain(|site, _| is_member(*site) && lacks(*site));
+        // A site that is back may leave again before it has sent any sums. See the plan `brief-return-loses-a-stand-in`.
+        self.words.retain(rule, tick, |site, word| {
+            is_member(site) && (lacks(site) || tick <= word.tick || !has_sums(site))
+        });
+    }
+
+    /// What the round that it has just followed lacks. `part_of` gives the sums of one of the sites `at_hand`.
+    pub fn lacks<'a>(
+        &'a self,
+        (rule, scope, tick): (&Rule, &Scope, Tick),
+        at_hand: &[SiteId],
+        gaps: &BTreeMap<SiteId, Gaps>,
+        part_of: &'a dyn Fn(SiteId) -> Rows,
+    ) -> Lacks<'a> {
+        let absent = |(&site, absence): (&SiteId, &Absence)| {
+            let is_missing = at_hand.binary_search(&site).is_err();
+            let word = self.words.of(site).map(|(word, _)| word);
+            let own = gaps.get(&site).filter(|_| !is_missing).into_iter().flat_map(Gaps::iter);
+            let holes = Gaps::from_iter(own.filter(|gap| !is_of_youth(gap)).cloned());
+            let weights = weights(rule, tick, (!is_missing).then_some(&holes), absence.since);
+            let is_draining = holes.is_growing();
+            let hole = holes.iter().find(|gap| gap.cause.kind() == GapKind::Refused && !gap.is_nameless);
+            let counts = scope.members.binary_search(&site).is_ok() && !absence.is_dropped;
+            (counts && (is_draining || weights[0][1].iter().any(|it| *it > 0.0))).then(|| Absent {
+                site,
+                is_missing,
+                is_excused: is_missing && scope.excluded.binary_search(&site).is_ok(),
+                is_draining,
+                since: absence.since,
+                seen_through: absence.seen_through,
+                has_run_out: (is_missing || is_draining) && tick >= absence.since + rule.unseen_for_ticks(),
+                serial: absence.serial,
+                is_of_another_rule: absence.is_of_another_rule,
+                was_met_under_another_rule: absence.was_met_under_another_rule,
+                word,
+                hole: hole.map(|gap| Reason::of_gap(site, &gap.cause)),
+                weights,
+            })
+        };
+        let sites = Vec::from_iter(self.by_site.iter().filter_map(absent));
+        let is_dead = |site: &SiteId| {
+            self.by_site.get(site).is_some_and(|it| tick >= it.since + rule.unseen_for_ticks())
+        };
+        let remembering = |site: &SiteId| {
+            let is_recent = tick < self.by_site.get(site)?.since + memory_ticks(rule);
+            Some(self.words.of(*site).filter(|_| is_recent && rule.key_limits.forget_after_ticks > 0)?.0)
+        };
+        Lacks {
+            tick,
+            serial: self.serial,
+            has_more_for_pages: !rule.is_incoming
+                && sites
+                    .iter()
+                    .any(|it| it.is_excused || it.is_draining || it.weights[0][0] != it.weights[0][1]),
+            sites,
+            are_all_dead: at_hand.is_empty()
+                && scope.are_others_heard
+                && scope.missing == scope.members
+                && scope.members.iter().all(is_dead),
+            former_words: self.words.former(),
+            young: young(rule, tick, at_hand, gaps),
+            dropped: self.by_site.iter().filter(|(_, it)| it.is_dropped).map(|(site, _)| *site).collect(),
+            remembering: scope.missing.iter().filter_map(remembering).collect(),
+            parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
+            part_of,
+        }
+    }
+}
+
+/// See [`Absent::weights`]. A site that has been unseen `since` is missing, or has these `holes`.
+fn weights(rule: &Rule, tick: Tick, holes: Option<&Gaps>, since: Tick) -> [[Vec<f64>; 2]; 2] {
+    let each = |weight: &dyn Fn(Window) -> f64| {
+        let alike = rule.windows.chunk_by(PartialEq::eq);
+        Vec::from_iter(alike.flat_map(|it| std::iter::repeat_n(weight(it[0]), it.len())))
+    };
+    let Some(holes) = holes else {
+        let (all, dead) = (each(&|_| 1.0), each(&|window| part_before(window, tick, since)));
+        return [[all.clone(), all], [dead.clone(), dead]];
+    };
+    let for_page = |holes: &Gaps| {
+        each(&|window| {
+            let uncovered = holes.uncovered(window, tick);
+            uncovered.unseen + uncovered.refused
+        })
+    };
+    let (lost, closed) =
+        (each(&|it| holes.uncovered(it, tick).unseen), holes.iter().filter(|gap| !gap.is_growing));
+    [[lost.clone(), for_page(holes)], [lost, for_page(&closed.cloned().collect())]]
+}
+
+fn young(rule: &Rule, tick: Tick, at_hand: &[SiteId], gaps: &BTreeMap<SiteId, Gaps>) -> Option<Young> {
+    let (mut uncovered, mut brief) = (vec![0.0; rule.windows.len()], 0);
+    for (_, gaps) in
+        gaps.iter().filter(|(site, it)| at_hand.binary_search(site).is_ok() && it.iter().any(is_of_youth))
+    {
+        let gaps = Gaps::from_iter(gaps.iter().filter(|gap| is_of_youth(gap)).cloned());
+        let mut is_brief = false;
+        for (all, window) in uncovered.iter_mut().zip(&rule.windows) {
+            let own = gaps.uncovered(*window, tick).unseen;
+            *all += own;
+            is_brief |= own > 0.0 && (1.0 - own) * (window.ticks as f64) < rule.unseen_for_ticks() as f64;
+        }
+        brief += usize::from(is_brief);
+    }
+    uncovered.iter().any(|it| *it > 0.0).then_some(())?;
+    uncovered.iter_mut().for_each(|all| *all /= at_hand.len() as f64);
+    Some(Young { uncovered, is_brief: 2 * brief > at_hand.len() })
+}

@@ -1,0 +1,234 @@
+//! What each site last said before it left, or before a gap began in its sums.
+
+use std::collections::BTreeMap;
+
+use safezone_rules::Rule;
+use safezone_zones::Finding;
+
+use crate::monitor::difference;
+use crate::monitor::rows::{KeyId, Rows, add_scaled, stretch};
+use crate::{Caveat, Gaps, LogId, SiteId, Tick};
+
+/// The last that a prover had of one site.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LastWord {
+    pub tick: Tick,
+    pub log: LogId,
+    /// What those sums already lacked.
+    pub gaps: Gaps,
+    pub sums: Rows,
+    /// What the site added to the margins of other keys. A positive floor is in
+    /// [harmless records](safezone_zones::KeyZones::harmless_record), since a limit may be edited while the site is away.
+    /// A negative one is a margin of the default zone.
+    pub floors: Rows<f64>,
+    /// Whether the site may have been a witness for keys that it says nothing of.
+    pub may_lack_keys: bool,
+    /// Whether it had sent the sums of only the keys that it was asked for.
+    pub is_of_some_keys: bool,
+    /// The same keys' sums over the sites at hand, if the rule fires on silence.
+    pub totals: Rows,
+    /// Those sites include all that left at this tick or later, or together with this one.
+    pub totals_tick: Tick,
+    /// What it had when other sites left before it, if that is known. The totals of their words have that much of it.
+    pub earlier: Rows,
+}
+
+impl LastWord {
+    /// Its part of the totals in the words of sites that left before it. Its own fall since then is none of the sites at hand.
+    pub fn part_of_totals(&self, key: KeyId) -> Option<&[i128]> {
+        self.earlier.get(key).max(self.sums.get(key))
+    }
+
+    /// The same for a rule whose windows have had these lengths until an edit.
+    pub fn stretched_from(self, lengths: &[u64], rule: &Rule) -> Self {
+        let times = || rule.windows.iter().zip(lengths).map(|(new, old)| new.ticks as f64 / *old as f64);
+        let stretch = |rows: &Rows| {
+            rows.map(|old| {
+                let mut sums = vec![0; old.len()];
+                add_scaled(rule, &mut sums, old, times());
+                sums
+            })
+        };
+        let least = times().fold(f64::INFINITY, f64::min);
+        Self {
+            sums: stretch(&self.sums),
+            totals: stretch(&self.totals),
+            earlier: stretch(&self.earlier),
+            floors: self.floors.map(|floor| [floor[0] * least]),
+            ..self
+        }
+    }
+
+    /// Whether sums with the `new` log and gaps lack something that those with the `old` had. What a log never
+    /// held, no sums have had.
+    pub fn is_outlived(old: (LogId, &Gaps), new: (LogId, &Gaps)) -> bool {
+        old.0 != new.0
+            || (new.1.is_growing() && !old.1.is_growing())
+            || new
+                .1
+                .causes()
+                .any(|cause| !old.1.has(cause) && !matches!(cause, Caveat::ShortLog | Caveat::LacksField(_)))
+    }
+}
+
+/// The last words of one monitor's sites.
+#[derive(Clone, Debug, Default)]
+pub(in crate::monitor) struct LastWords {
+    /// Each with the tick at which it became the last.
+    by_site: BTreeMap<SiteId, (LastWord, Tick)>,
+    /// What an earlier monitor last heard of the sites that have yet to be in a round of this one.
+    recalled: BTreeMap<SiteId, LastWord>,
+    /// The same once they have been, and the tick of that round. Its findings are compared with those.
+    former: (BTreeMap<SiteId, LastWord>, Tick),
+    /// The floors that sites at hand had lent before their last absence, or to an earlier monitor, and until when those count.
+    lent: BTreeMap<SiteId, (Tick, Rows<f64>)>,
+    has_news: bool,
+    /// See [`Self::note_change`].
+    unsettled_through: Tick,
+}
+
+impl LastWords {
+    pub fn of(&self, site: SiteId) -> Option<(&LastWord, Tick)> {
+        self.by_site.get(&site).map(|(word, since)| (word, *since))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SiteId, &LastWord, Tick)> {
+        self.by_site.iter().map(|(site, (word, since))| (*site, word, *since))
+    }
+
+    /// Whether the store should have the sites' sums again, since this was last asked.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// An alert has changed, so the sums that the store has may be on the other side. Sites go on to push a key's sums
+    /// until the round at `settled`.
+    pub fn note_change(&mut self, settled: Tick) {
+        (self.has_news, self.unsettled_through) = (true, settled);
+    }
+
+    pub fn note_round(&mut self, tick: Tick) {
+        self.has_news |= tick <= self.unsettled_through;
+    }
+
+    /// Makes a site's last word count from `since` on.
+    pub fn add(&mut self, rule: &Rule, site: SiteId, mut word: LastWord, since: Tick) {
+        // A site pushes and lends only when it is asked to, so one whose stream is new may have done neither again.
+        if word.is_of_some_keys {
+            let old = self.of(site).map(|(word, _)| word);
+            let lent = self.lent.get(&site).filter(|(until, _)| since < *until).map(|(_, floors)| floors);
+            let is_lacking = |key: KeyId| {
+                word.sums.get(key).is_none() && word.floors.get(key).is_none_or(|it| it[0] < 0.0)
+            };
+            let sums = old.iter().filter(|_| word.gaps.is_empty()).flat_map(|it| it.sums.iter());
+            let floors = old.map(|it| &it.floors).or(lent).into_iter().flat_map(Rows::iter);
+            // It states its debts unasked.
+            let floors = floors.filter(|(key, floor)| floor[0] > 0.0 && word.floors.get(*key).is_none());
+            (word.sums, word.floors) = (
+                sums.filter(|it| is_lacking(it.0)).chain(word.sums.iter()).collect(),
+                floors.filter(|it| is_lacking(it.0)).chain(word.floors.iter()).collect(),
+            );
+        }
+        if let Some(word) = self.filled(rule, site, word) {
+            self.by_site.insert(site, (word, since));
+            self.has_news = true;
+        }
+    }
+
+    /// Goes on from those of the same sums before an edit.
+    pub fn succeed(&mut self, old: &Self) {
+        self.by_site.clone_from(&old.by_site);
+        self.lent.clone_from(&old.lent);
+    }
+
+    pub fn recall(&mut self, site: SiteId, word: LastWord) {
+        self.recalled.insert(site, word);
+    }
+
+    pub fn recalled(&self) -> impl Iterator<Item = (SiteId, &LastWord)> {
+        self.recalled.iter().map(|(site, word)| (*site, word))
+    }
+
+    pub(super) fn former(&self) -> &BTreeMap<SiteId, LastWord> {
+        if self.recalled.is_empty() { &self.former.0 } else { &self.recalled }
+    }
+
+    /// A site's sums have been lacking `since`, so what was recalled of it is its last word.
+    pub(super) fn use_recalled(&mut self, rule: &Rule, site: SiteId, since: Tick) {
+        if let Some(word) = self.recalled.remove(&site) {
+            let since = since.max(word.tick + 1);
+            self.add(rule, site, word, since);
+        }
+    }
+
+    /// A word with its own gaps filled by the site's older word, or else stretched over them. `None` if it says less than that.
+    pub fn filled(&self, rule: &Rule, site: SiteId, mut word: LastWord) -> Option<LastWord> {
+        let old = self.of(site).map(|(word, _)| word);
+        // A site on a new disk learns of its loss from the leader, and takes its first sums for complete.
+        let says_less = |old: &LastWord| {
+            word.tick <= old.tick || (word.log != old.log && !word.gaps.has(&Caveat::LostInput))
+        };
+        if word.gaps.has(&Caveat::Filling) || old.is_some_and(says_less) {
+            return None;
+        }
+        if word.gaps.is_empty() {
+            return Some(word);
+        }
+        let uncovered = rule.windows.iter().map(|window| word.gaps.uncovered(*window, word.tick));
+        let uncovered = Vec::from_iter(uncovered.map(|it| it.unseen + it.refused));
+        // A loss has no known start, so the sums that are left of it may cover more than they seem to.
+        let is_lost = word.gaps.has(&Caveat::LostInput);
+        (old.is_some() || !is_lost).then_some(())?;
+        let none = vec![0; rule.condition.dims()];
+        // An older floor says more of a key than sums with gaps do, unless those are across by themselves.
+        let says_more = |key: KeyId| {
+            word.sums.get(key).is_none_or(|own| !matches!(rule.condition.judge(own), Finding::Across(_)))
+        };
+        let floors = old.into_iter().flat_map(|it| it.floors.iter()).filter(|(key, _)| says_more(*key));
+        let floors: Rows<f64> = floors.filter(|(key, _)| old.is_some_and(|it| it.sums.get(*key).is_none())).collect();
+        word.sums = word.sums.iter().filter(|(key, _)| floors.get(*key).is_none()).collect();
+        word.floors = word.floors.iter().filter(|(key, _)| floors.get(*key).is_none()).chain(floors.iter()).collect();
+        let only_before =
+            old.into_iter().flat_map(|it| it.sums.iter()).filter(|(key, _)| word.sums.get(*key).is_none());
+        let fill = |(key, own): (KeyId, &[i128])| {
+            let mut sums = own.to_vec();
+            match old.and_then(|old| old.sums.get(key)) {
+                Some(old) => {
+                    let [had, has] = [old, own].map(|sums| rule.condition.count(sums) as f64);
+                    let most = if is_lost && had > 0.0 { (1.0 - has / had).max(0.0) } else { 1.0 };
+                    add_scaled(rule, &mut sums, old, uncovered.iter().map(|part| part.min(most)));
+                }
+                None if is_lost => {}
+                None => add_scaled(rule, &mut sums, own, uncovered.iter().copied().map(stretch)),
+            }
+            (key, sums)
+        };
+        word.sums = word.sums.iter().chain(only_before.map(|(key, _)| (key, &none[..]))).map(fill).collect();
+        Some(word)
+    }
+
+    /// A round at `tick` has had the sums of every site but those that pass a test.
+    pub(super) fn retain(&mut self, rule: &Rule, tick: Tick, keep: impl Fn(SiteId, &LastWord) -> bool) {
+        let until = tick + rule.span_ticks().min(rule.unseen_for_ticks());
+        let dropped = self.by_site.extract_if(.., |site, (word, _)| !keep(*site, word));
+        let dropped = Vec::from_iter(dropped);
+        for (kept, kept_since) in self.by_site.values_mut().filter(|(kept, _)| !kept.totals.is_empty()) {
+            // One that was unseen as this one left shows nothing of how a total has fallen since.
+            let was_unseen = kept.totals_tick.min(*kept_since)..=*kept_since;
+            for (_, (other, _)) in dropped.iter().filter(|(_, (_, since))| was_unseen.contains(since)) {
+                let less = |(key, total): (KeyId, &[i128])| {
+                    (key, other.part_of_totals(key).map_or(total.to_vec(), |part| difference(total, part)))
+                };
+                kept.totals = kept.totals.iter().map(less).collect();
+            }
+        }
+        self.has_news |= !dropped.is_empty();
+        let recalled = std::mem::take(&mut self.recalled);
+        let all = recalled.iter().chain(dropped.iter().map(|(site, (word, _))| (site, word)));
+        self.lent.extend(all.map(|(site, word)| (*site, (until, word.floors.clone()))));
+        if !recalled.is_empty() || tick > self.former.1 {
+            self.former = (recalled, tick);
+        }
+        self.lent.retain(|_, (until, floors)| tick < *until && !floors.is_empty());
+    }
+}

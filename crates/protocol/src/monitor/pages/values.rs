@@ -1,0 +1,403 @@
+//! One key's seen value at one round, and its value with the last words of the sites that the round lacks.
+
+use std::cell::OnceCell;
+use std::iter::repeat;
+
+use safezone_rules::Rule;
+use safezone_zones::{Finding, Undefined};
+
+use super::absences::{Absent, Lacks, Run};
+use super::machine::first_opened;
+use crate::message::Goal;
+use crate::monitor::evidence::{excess_under, fires_on_silence};
+use crate::monitor::prover::Crowded;
+use crate::monitor::rows::{KeyId, add_scaled, stretch};
+use crate::monitor::{add_up, difference};
+use crate::store::Track;
+use crate::{Bounds, Cut, Reason, SiteId, Tick};
+
+/// What the rest of a window may add to a sum: from one record to more than any window holds.
+const AMOUNTS: [i128; 4] = [1, 1 << 20, 1 << 40, 1 << 62];
+
+/// So many records of a key may be waiting at a site whose table has grown well past its bound.
+const WAITING_RECORDS: u64 = 64 * Bounds::BUSY_RECORDS;
+
+/// Where a value lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::monitor) enum Level {
+    /// Back past `recover_at`, or else the limit.
+    Back,
+    /// Enough to keep an incident open, and not to open one.
+    Between,
+    Across,
+}
+
+/// One key at one round.
+#[derive(Clone)]
+pub(in crate::monitor) struct Values<'a> {
+    /// With the key's own limit.
+    pub rule: &'a Rule,
+    pub lacks: &'a Lacks<'a>,
+    pub run: Run,
+    pub key: KeyId,
+    pub sums: &'a [i128],
+    /// What those say of the rule's limit.
+    pub finding: Finding,
+    /// A key that no site has heard of is not across, whatever its sums are.
+    pub is_known: bool,
+    /// Whether only a missing site has.
+    pub is_deserted: bool,
+    /// The sites that have had no room for it, and since when.
+    pub crowded: (&'a Crowded, Tick),
+    /// It has had a finding without each site whose [absence](Absent::serial) is no later than this.
+    pub met: u64,
+    /// Its sums at its last cut, and that cut.
+    pub last: Option<(&'a [i128], &'a Cut)>,
+    /// The sites of its run that have a last word of it.
+    pub words: OnceCell<Vec<(&'a Absent<'a>, Word<'a>)>>,
+}
+
+/// What a site last said of one key.
+#[derive(Clone, Copy)]
+pub(in crate::monitor) enum Word<'a> {
+    Sums(&'a [i128]),
+    /// See [`LastWord::floors`](super::LastWord::floors).
+    Floor(f64),
+}
+
+/// The two values.
+impl<'a> Values<'a> {
+    pub fn rule(&self) -> &Rule {
+        self.rule
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.lacks.tick
+    }
+
+    /// A rule without groups has no level while it has no value.
+    fn level(&self, sums: &[i128], track: &Track) -> Option<Level> {
+        let keeps_firing = || matches!(Goal::limit_for(self.rule, true).judge(sums), Finding::Across(_));
+        match if sums == self.sums { self.finding } else { self.rule.condition.judge(sums) } {
+            Finding::Across(_) => Some(Level::Across),
+            Finding::Safe(_) if self.rule.recover_at.is_some() && keeps_firing() => Some(Level::Between),
+            Finding::Safe(_) => Some(Level::Back),
+            Finding::Undefined(_) if !self.rule.is_grouped() => None,
+            // A group that has its records and loses its value has not been seen to be back. All of its requests may be failing.
+            Finding::Undefined(why) if track.incident.is_some() && why != Undefined::TooFewRecords => {
+                Some(Level::Between)
+            }
+            Finding::Undefined(_) => Some(Level::Back),
+        }
+    }
+
+    pub fn seen(&self, track: &Track) -> Option<Level> {
+        match self.level(self.sums, track) {
+            Some(Level::Between | Level::Across) if self.has_no_site() => None,
+            Some(_) if !self.is_known => Some(Level::Back),
+            seen => seen,
+        }
+    }
+
+    /// Rule 1, with neither the records nor the last words of the sites in `except`.
+    pub fn filled(&self, track: &Track, except: &[SiteId]) -> Option<Level> {
+        let Some((sums, floors)) = self.fill(track, except) else { return Some(Level::Back) };
+        let level = self.level(&sums, track);
+        let [debts, credits] =
+            [-1.0, 1.0].map(|sign| floors.iter().map(|it| (sign * it).max(0.0)).sum::<f64>());
+        let is_covered = || {
+            let zones = self.rule.condition.key_zones();
+            zones.is_some_and(|it| it.calm(1.0, &sums) * it.unit() + credits * it.harmless_record() >= 0.0)
+        };
+        let is_in_debt = || {
+            Goal::limit_for(self.rule, true).default_zone().is_some_and(|it| it.margin(1.0, &sums) < debts)
+        };
+        match level {
+            Some(Level::Across) if credits > 0.0 && is_covered() => Some(Level::Between),
+            Some(Level::Back) if debts > 0.0 && is_in_debt() => Some(Level::Between),
+            level => level,
+        }
+    }
+
+    /// Whether that is across, and a rule that has only just begun has seen enough to say so.
+    pub fn is_filled_across(&self, track: &Track, except: &[SiteId]) -> bool {
+        let is_across =
+            self.filled(track, except) == Some(Level::Across) || self.goes_on_without_excused(track);
+        is_across && !self.is_too_young()
+    }
+
+    /// The filled sums, and the floors that add to their margin. `None` if no site that counts knows the key.
+    fn fill(&self, track: &Track, except: &[SiteId]) -> Option<(Vec<i128>, Vec<f64>)> {
+        let (mut sums, mut floors, mut is_known) = (self.sums.to_vec(), Vec::new(), self.is_known);
+        let mut at_hand = except.iter().filter(|site| self.lacks.is_at_hand(**site)).peekable();
+        // A total that fires on silence is across without any site, so such a crossing is no other's.
+        if !except.is_empty() && (self.is_deserted || at_hand.peek().is_some()) && fires_on_silence(self.rule)
+        {
+            return None;
+        }
+        for site in at_hand {
+            sums = self.lacks.part(*site, self.key).map(|part| difference(&sums, part)).unwrap_or(sums);
+        }
+        if let Some(young) = self.lacks.young(self.run) {
+            let covered = sums.clone();
+            add_scaled(self.rule, &mut sums, &covered, young.uncovered.iter().copied().map(stretch));
+        }
+        let is_low = !self.words().is_empty() && fires_on_silence(self.rule);
+        let others = OnceCell::new();
+        for (absent, word) in self.words().iter().filter(|(it, _)| except.binary_search(&it.site).is_err()) {
+            // Rule 4.
+            let has_run_out = absent.has_run_out && (is_low || !self.has_left_during(absent, track));
+            let weights = absent.weights(self.run, has_run_out);
+            match *word {
+                Word::Sums(_) if is_low && self.have_others_halved(absent, &others) => {}
+                Word::Sums(word) => add_scaled(self.rule, &mut sums, word, weights.iter().copied()),
+                Word::Floor(floor) => floors.push(floor * weights.iter().copied().fold(0.0, f64::max)),
+            }
+            is_known |= weights.iter().any(|weight| *weight > 0.0);
+        }
+        is_known.then_some((sums, floors))
+    }
+
+    /// Whether the sites that lack nothing now had half of a total as this one left, and have lost half of that since.
+    /// `others` keeps their sums, and what the rest had of the total, the last to leave first.
+    fn have_others_halved(&self, absent: &Absent<'_>, others: &OnceCell<Others>) -> bool {
+        let Some((word, total)) = absent.word.and_then(|it| Some((it, it.totals.get(self.key)?))) else {
+            return false;
+        };
+        let (now, theirs) = others.get_or_init(|| self.others());
+        let left_later = theirs.partition_point(|(since, _)| *since >= word.totals_tick.min(absent.since));
+        let Some((_, theirs)) = theirs[..left_later].last() else { return false };
+        let value = |sums: &[i128]| self.rule.condition.estimate(sums);
+        let values = value(total).zip(value(&difference(total, theirs))).zip(value(now));
+        self.lacks.at_hand().any(|site| self.get(site).is_none())
+            && values.is_some_and(|((all, then), now)| then > 0.0 && 2.0 * then >= all && 2.0 * now < then)
+    }
+
+    fn others(&self) -> Others {
+        let at_hand = self.absent().filter_map(|it| self.lacks.part(it.site, self.key));
+        let now = difference(self.sums, &add_up(self.sums.len(), at_hand));
+        // A site at hand has been a part of every total.
+        let since = |it: &Absent<'_>| if self.lacks.is_at_hand(it.site) { Tick(u64::MAX) } else { it.since };
+        let part =
+            |(it, _): &(&Absent<'_>, _)| Some((since(it), it.word?.part_of_totals(self.key)?.to_vec()));
+        let mut theirs = Vec::from_iter(self.words().iter().filter_map(part));
+        theirs.sort_by_key(|(since, _)| std::cmp::Reverse(*since));
+        for nth in 1..theirs.len() {
+            theirs[nth].1 = add_up(now.len(), [&theirs[nth - 1].1[..], &theirs[nth].1]);
+        }
+        (now, theirs)
+    }
+
+    /// Whether a new rule has covered less than `unseen_for`, and the rest of its window could bring the value nearer to the limit.
+    fn is_too_young(&self) -> bool {
+        let Some(young) = self.lacks.young(self.run).filter(|it| it.is_brief) else { return false };
+        let open = Vec::from_iter((0..self.sums.len()).filter(|nth| young.uncovered[*nth] > 0.0));
+        let excess = excess_under(&self.rule.condition);
+        let comes_nearer = |(more, amount): (&[usize], i128)| {
+            let mut sums = self.sums.to_vec();
+            more.iter().for_each(|nth| sums[*nth] = sums[*nth].saturating_add(amount));
+            excess(&sums) < excess(self.sums)
+        };
+        // A band is across with too few records and with too many, and not between.
+        open.chunks(1).chain([&open[..]]).flat_map(|more| repeat(more).zip(AMOUNTS)).any(comes_nearer)
+    }
+
+    /// A status does not allow for sites on maintenance. But its wait of `for` goes on while the records that they have left
+    /// in the window keep the value across.
+    fn goes_on_without_excused(&self, track: &Track) -> bool {
+        let mut excused = self.lacks.sites.iter().filter(|it| it.is_excused).peekable();
+        if self.run == Run::Page || track.opening.is_none() || excused.peek().is_none() {
+            return false;
+        }
+        let Some((mut sums, _)) = self.fill(track, &[]) else { return false };
+        for absent in excused {
+            let had = absent.word.and_then(|it| it.sums.get(self.key)).unwrap_or_default();
+            add_scaled(self.rule, &mut sums, had, absent.left_behind(self.rule, self.tick()));
+        }
+        self.level(&sums, track) == Some(Level::Across)
+    }
+}
+
+/// See [`Values::have_others_halved`].
+type Others = (Vec<i128>, Vec<(Tick, Vec<i128>)>);
+
+/// The sites that it lacks.
+impl<'a> Values<'a> {
+    fn absent(&self) -> impl Iterator<Item = &'a Absent<'a>> + use<'a> {
+        let run = self.run;
+        self.lacks.sites.iter().filter(move |it| it.counts_in(run))
+    }
+
+    fn get(&self, site: SiteId) -> Option<&'a Absent<'a>> {
+        self.lacks.get(site).filter(|it| it.counts_in(self.run))
+    }
+
+    fn word_of(&self, absent: &'a Absent<'a>) -> Option<Word<'a>> {
+        let floor = || Some(Word::Floor(absent.word?.floors.get(self.key)?[0]));
+        absent.word?.sums.get(self.key).map(Word::Sums).or_else(floor)
+    }
+
+    fn words(&self) -> &[(&'a Absent<'a>, Word<'a>)] {
+        self.words.get_or_init(|| self.absent().filter_map(|it| Some((it, self.word_of(it)?))).collect())
+    }
+
+    fn is_crowded(&self, site: SiteId) -> bool {
+        self.crowded.0.sites.binary_search(&site).is_ok()
+    }
+
+    pub fn is_unseen(&self, site: SiteId) -> bool {
+        self.is_crowded(site) || self.get(site).is_some_and(|it| it.is_unseen_in(self.run))
+    }
+
+    pub fn is_unseen_without_a_word(&self, site: SiteId) -> bool {
+        self.is_unseen(site) && self.get(site).and_then(|it| self.word_of(it)).is_none()
+    }
+
+    /// False for a site that rule 8 has dropped.
+    pub fn counts(&self, site: SiteId) -> bool {
+        self.get(site).is_some() || (self.lacks.is_at_hand(site) && !self.lacks.is_dropped(site))
+    }
+
+    /// Whether it has no site to go by, and its sites may only be cut off.
+    pub fn has_no_site(&self) -> bool {
+        self.lacks.at_hand().all(|site| self.is_crowded(site)) && !self.lacks.are_all_dead
+    }
+
+    /// The sites that are unseen, or have lost input.
+    fn lacking(&self) -> impl Iterator<Item = SiteId> {
+        let absent = self.absent().filter(|it| it.is_unseen_in(self.run) || it.counts_in(Run::Status));
+        absent.map(|it| it.site).chain(self.crowded.0.sites.iter().copied())
+    }
+
+    pub fn lacks_any(&self) -> bool {
+        self.lacking().next().is_some() || self.lacks.young(self.run).is_some()
+    }
+
+    /// Whether its filled value may differ from its seen value.
+    pub fn lacks_anything(&self) -> bool {
+        self.absent().next().is_some() || self.lacks_any() || self.has_no_site()
+    }
+
+    /// The tick of the finding, or that at which the last of its unseen sites was missed if that is later.
+    pub fn without_them_since(&self) -> Tick {
+        self.absent().filter(|it| it.is_missing).map(|it| it.since).fold(self.tick(), Tick::max)
+    }
+
+    fn has_left_during(&self, absent: &Absent<'_>, track: &Track) -> bool {
+        first_opened(track).is_some_and(|tick| absent.seen_through >= tick)
+    }
+
+    /// The sites that explain a crossing which this finding shows, since it is the first without them. A site that has stated
+    /// nothing of a key had no part in the proof that it was calm, so the others were calm without it.
+    pub fn new_explainers(&self, is_retaken: bool) -> impl Iterator<Item = (SiteId, Tick)> {
+        let may_explain = move |it: &&'a Absent<'a>| {
+            let is_first = is_retaken || it.serial > self.met;
+            let may_have_had_it = it.word.is_none_or(|word| word.may_lack_keys || it.is_of_another_rule);
+            // A proof that had a site's records says nothing of the others without them.
+            let is_draining = !it.is_missing && fires_on_silence(self.rule);
+            (is_first || is_draining) && may_have_had_it && self.word_of(it).is_none()
+        };
+        let (crowded, since) = self.crowded;
+        let full =
+            crowded.sites.iter().filter(move |_| crowded.has_records && (is_retaken || since == self.tick()));
+        self.absent()
+            .filter(may_explain)
+            .map(|it| (it.site, it.since))
+            .chain(full.map(move |site| (*site, since)))
+    }
+
+    pub fn still_explains(&self, site: SiteId, since: Tick, lease: u64) -> bool {
+        let may_be_lacking =
+            if self.is_crowded(site) { self.may_lack_enough(since, lease) } else { self.get(site).is_some() };
+        may_be_lacking && self.tick() < since + self.rule.unseen_for_ticks()
+    }
+
+    /// Whether the records that full sites have turned away could take the value back. A site is asked for room as the key
+    /// crosses. It counts those that have waited within a lease, drops none of a busy key, and the rest leave with the window.
+    fn may_lack_enough(&self, since: Tick, lease: u64) -> bool {
+        let may_be_waiting = self.tick() < since + lease && !fires_on_silence(self.rule);
+        let at_each = if may_be_waiting { WAITING_RECORDS } else { Bounds::BUSY_RECORDS };
+        let (records, condition) =
+            (i128::from(at_each) * self.crowded.0.sites.len() as i128, &self.rule.condition);
+        let count = condition.count(self.sums).max(1);
+        let is_back_with_more = |nth: usize| {
+            let mut sums = self.sums.to_vec();
+            let each = (sums[nth].saturating_abs() / count).max(1);
+            sums[nth] = sums[nth].saturating_add(records.saturating_mul(each));
+            !matches!(condition.judge(&sums), Finding::Across(_))
+        };
+        self.tick() < since + self.rule.span_ticks() + lease
+            && ((condition.statistic.is_per_record() && count <= records)
+                || (0..self.sums.len()).any(is_back_with_more))
+    }
+
+    /// The sites that have just left, if this finding is the first that is back. It may only be the recovery that has asked
+    /// for them, so they are cleared if the value is back with their last sums, and was not back without those.
+    pub fn new_takers(&self, track: &Track) -> Vec<SiteId> {
+        let is_new =
+            |it: &&Absent<'_>| it.is_missing && it.serial > self.met && !it.was_met_under_another_rule;
+        let left = Vec::from_iter(self.absent().filter(is_new));
+        let are_cleared = || {
+            let former = self.lacks.former_words.values().filter_map(|word| word.sums.get(self.key));
+            let mut without =
+                self.last.map_or_else(|| add_up(self.sums.len(), former), |(sums, _)| sums.to_vec());
+            let mut with = self.sums.to_vec();
+            for absent in &left {
+                let word = absent.word?.sums.get(self.key)?;
+                with = add_up(word.len(), [&with[..], word]);
+                without = if self.last.is_some_and(|(_, cut)| cut.covers(absent.site)) {
+                    difference(&without, word)
+                } else {
+                    without
+                };
+            }
+            (self.last.is_some() || !self.lacks.former_words.is_empty()).then_some(())?;
+            Some(
+                self.level(&with, track) == Some(Level::Back)
+                    && self.level(&without, track) > Some(Level::Back),
+            )
+        };
+        let left = if left.is_empty() || are_cleared() == Some(true) { &[] } else { &left[..] };
+        let full = self.crowded.0.sites.iter().filter(|_| self.crowded.1 == self.tick());
+        left.iter().map(|it| it.site).chain(full.copied()).collect()
+    }
+
+    /// The second part of rule 5.
+    pub fn is_short_of_records(&self, track: &Track) -> bool {
+        let may_bring_some =
+            |it: &Absent<'_>| it.is_unseen_in(self.run) && !it.has_run_out && self.has_left_during(it, track);
+        self.finding == Finding::Undefined(Undefined::TooFewRecords)
+            && self.absent().any(may_bring_some)
+            && excess_under(&Goal::limit_for(self.rule, true))(self.sums).is_some_and(|excess| excess > 0.0)
+    }
+
+    /// The sites that keep an incident open although the seen value is back.
+    pub fn awaited_sites(&self, track: &Track) -> Vec<SiteId> {
+        let has_records =
+            |word: &Word<'_>| !matches!(word, Word::Sums(sums) if sums.iter().all(|sum| *sum == 0));
+        let with_records = || self.words().iter().filter(|(_, word)| has_records(word)).map(|(it, _)| *it);
+        let mut sites =
+            Vec::from_iter(with_records().filter(|it| self.has_left_during(it, track)).map(|it| it.site));
+        sites.extend(track.verdicts.takers.iter().filter(|site| self.is_unseen(**site)));
+        sites.extend(self.lacking().take_while(|_| !self.rule.resolve_on_partial));
+        if sites.is_empty() {
+            sites.extend(with_records().filter(|it| !it.has_run_out).map(|it| it.site));
+        }
+        sites.sort_unstable();
+        sites.dedup();
+        sites
+    }
+
+    /// The hole to name in place of SAFE while the last words keep a page open: that whose word is furthest across.
+    pub fn holding_hole(&self) -> Option<Reason> {
+        let excess = excess_under(&self.rule.condition);
+        let weighed = |(absent, word): &(&Absent<'_>, Word<'_>)| {
+            let (reason, mut sums) = (absent.hole.clone()?, self.sums.to_vec());
+            let Word::Sums(word) = word else { return Some((0.0, reason)) };
+            add_scaled(self.rule, &mut sums, word, absent.weights(Run::Page, false).iter().copied());
+            Some((excess(&sums)?, reason))
+                .filter(|(with, _)| Some(*with) > excess(self.sums).map(|it| it.min(0.0)))
+        };
+        Some(self.words().iter().filter_map(weighed).max_by(|a, b| a.0.total_cmp(&b.0))?.1)
+    }
+}
