@@ -2,8 +2,8 @@
 
 from collections import defaultdict
 
-import excused
 import options
+import unseen
 from alerts import group_of, open_incident, owed_pages, partial_is_across
 from judge import FINDS_OUT_MS, answered_polls, left_open, pages_follow_incidents, sightings, verdict, webhook_words
 from record import PROMISE_MS, TICK_MS
@@ -256,13 +256,13 @@ def parts_from_its_page(status):
     return (status["status"] != "UNCERTAIN" or partial_is_across(status)) and bool(open_incident(status)) == (status["status"] == "SAFE")
 
 
-def only_an_excused_sites_records_hold_a_page(record, truth):
+def only_the_rules_part_a_page_from_its_status(record, truth):
     """The cases that `incidents_follow_the_findings` leaves to it."""
     for alert in truth.plain_alerts + truth.option_alerts:
         for event in alert.events:
             status = event["status"]
-            if parts_from_its_page(status) and any(excused.absences(alert, status)):
-                yield verdict(event["at"], excused.explain_the_page(alert, status), f"no excused site explains the incident of {status}")
+            if parts_from_its_page(status) and any(unseen.absences(alert, status)):
+                yield verdict(event["at"], unseen.explain_the_page(alert, status), f"no unseen site explains the incident of {status}")
 
 
 def incidents_follow_the_findings(record, truth):
@@ -271,7 +271,7 @@ def incidents_follow_the_findings(record, truth):
         for event in alert.events:
             status = event["status"]
             if status["status"] != "UNCERTAIN" or partial_is_across(status):
-                fits = not parts_from_its_page(status) or any(excused.absences(alert, status))
+                fits = not parts_from_its_page(status) or any(unseen.absences(alert, status))
                 yield verdict(event["at"], fits, f"its incident does not fit {status}")
         for before, event, _, fires in owed_pages(alert.events):
             status = event["status"]
@@ -342,6 +342,6 @@ JUDGES = {
     each_group_and_partial_finding_is_paged: "page",
     no_page_of_a_group_is_lost_or_made_up: "page",
     incidents_follow_the_findings: "page",
-    only_an_excused_sites_records_hold_a_page: "page",
+    only_the_rules_part_a_page_from_its_status: "page",
     a_missing_site_is_one_alert: "page",
 }

@@ -5,10 +5,10 @@ import unittest
 from collections import defaultdict
 from types import SimpleNamespace
 
-import excused
 import judge
 import judge_options
 import options
+import unseen
 
 FIRST, NEXT = {"incident": "1"}, {"incident": "3"}
 
@@ -50,7 +50,7 @@ def is_explained(side, their_errors, cut=1050, has_leave=True):
     )
     alert = SimpleNamespace(name="errors", truth=truth, rule=options.Rule(), customer=None, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
     alert.value = lambda *_: errors["a"] / 100
-    return excused.explain_the_page(alert, {"status": side, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held"}})
+    return unseen.explain_the_page(alert, {"status": side, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held"}})
 
 
 class Maintenance(unittest.TestCase):
@@ -66,7 +66,7 @@ class Maintenance(unittest.TestCase):
         for side, value, first in (("SAFE", 0.2, 870), ("FIRING", 0.2, 870), ("SAFE", 0.1, 970), ("FIRING", 0.3, 970)):
             alert = SimpleNamespace(rule=rule, value=lambda tick, value=value: value if tick >= 900 else None)
             status = {"status": side, "cut_tick": 1000, "incident": {"started_at_unix_ms": 0}}
-            self.assertEqual(excused.first_tick_unsettled(alert, status, 30), first)
+            self.assertEqual(unseen.first_tick_unsettled(alert, status, 30), first)
 
 
 class Incidents(unittest.TestCase):

@@ -58,6 +58,7 @@ pub use group_sums::{
 pub use ids::{CoordinatorId, Epoch, LogId, MachineTime, Now, SiteId, TICK_MS, Term, Tick};
 pub use incident::{Incident, Phase};
 pub use key_set::KeySet;
+pub use leader::Coverage;
 pub use lineage::{Edition, Lineage};
 pub use progress::{Progress, Wait, Work};
 pub use scope_status::{Crowding, ScopeStatus};

@@ -20,6 +20,7 @@ pub use self::keys::{Key, Rows};
 pub use self::ledger::{Ack, Ledger};
 pub use self::rows::RowEdit;
 pub use self::summarizer::{Summarizer, Summary, pane_of};
+pub(crate) use self::window::covered;
 pub use self::window::{Gap, Oracle, Table};
 
 /// A reported value may differ from the exact one by this much, relatively.

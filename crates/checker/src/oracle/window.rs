@@ -201,18 +201,6 @@ impl<'a> Oracle<'a> {
         Vec::from_iter(BTreeSet::from_iter(ticks))
     }
 
-    /// The same at one site. It gives no ticks if that site's sums were not kept.
-    pub(crate) fn keyless_ticks_at(&self, site: usize) -> Vec<u64> {
-        let (&Place::Keyed(series), true) = (&self.place, self.ledger.has_sums_of(site)) else {
-            return Vec::new();
-        };
-        let index = self.ledger.summarizer().keyless_index(series);
-        let has_some = |sums: &[i128]| sums.get(index).is_some_and(|count| *count > 0);
-        let on_time = self.ledger.rows(site).iter().filter(|row| has_some(&self.ledger.sums(site, row)));
-        let backdated = self.backdated(Some(site)).filter(|it| has_some(&it.panes)).map(|it| it.dates.tick);
-        Vec::from_iter(BTreeSet::from_iter(on_time.map(|row| row.tick.0).chain(backdated)))
-    }
-
     /// The ticks that the rule's windows reach over, once `tick` has ended.
     pub fn window(&self, tick: Tick) -> RangeInclusive<Tick> {
         let covered = || self.rule.windows.iter().map(|window| covered(window, tick.0));
@@ -407,7 +395,7 @@ fn apart(gaps: &[Gap]) -> Vec<SiteTicks> {
 
 /// The ticks that a window covers once `tick` has ended, from the definition in `docs/reference/rules.md`:
 /// an end that is not the present lies just after a multiple of the step.
-pub(super) fn covered(window: &Window, tick: u64) -> Range<u64> {
+pub(crate) fn covered(window: &Window, tick: u64) -> Range<u64> {
     let Window { ticks, offset_ticks, step_ticks } = *window;
     let end_at = |ago: u64| match ago {
         0 => tick + 1,

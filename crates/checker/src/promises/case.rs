@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use safezone_coordinator::json::{Phase, ReasonCode, RuleStatus, State};
-use safezone_protocol::timing::BEAT_TICKS;
+use safezone_protocol::timing::{BEAT_TICKS, Distance, Schedule};
 use safezone_protocol::{Epoch, TICK_MS, Tick};
 
 use super::definition::{self, Definition};
@@ -123,6 +123,46 @@ impl<'a> Case<'a> {
         if self.is_slow() { self.oracle.lease_ms / TICK_MS } else { BEAT_TICKS }
     }
 
+    /// Whether there may have been no leader to judge a tick, up to `later_ms` after it.
+    pub fn may_lack_leader(&self, tick: u64, later_ms: u64) -> bool {
+        let at_ms = Tick(tick).end_ms();
+        self.has_fault(at_ms - DEADLINE_MS, at_ms + later_ms, |kind| *kind == FaultKind::TooFewCoordinators)
+    }
+
+    /// Whether a leader must have judged a tick, whatever its beat.
+    pub fn had_to_be_judged(&self, tick: u64) -> bool {
+        let end_ms = Tick(tick).end_ms();
+        // `coordinators_apart` shortens the beat. A test of real processes that places them apart sets it outside the record.
+        let set_ms = self.record.ledger.configs().iter().map(|rules| rules.coordinators_apart_ms());
+        let (farthest, nearest_ms) = match () {
+            () if self.record.hearing.is_some() => {
+                (Distance::of(set_ms.clone().max().unwrap_or(0)), set_ms.min().unwrap_or(0))
+            }
+            () if self.record.coordinators == 1 => (Distance::of(set_ms.max().unwrap_or(0)), 0),
+            () => (Distance::Global, 0),
+        };
+        let is_due = |round_trip_ms| {
+            let schedule = Schedule::new(self.oracle.lease_ms, Distance::of(round_trip_ms));
+            tick.is_multiple_of(if self.is_slow() { schedule.heartbeat_ticks } else { schedule.beat_ticks })
+        };
+        let is_in_failover = |from_ms: u64| from_ms.abs_diff(end_ms) <= DEADLINE_MS;
+        let mut losses =
+            self.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::CoordinatorLost(_)));
+        (nearest_ms..=farthest.round_trip_ms()).step_by(10).chain([nearest_ms]).all(is_due)
+            && tick >= self.judged_ticks().start + DEADLINE_MS / TICK_MS
+            && !self.may_lack_leader(tick, self.grace_ticks() * TICK_MS)
+            && !losses.any(|fault| is_in_failover(fault.from_ms) || is_in_failover(fault.until_ms))
+    }
+
+    /// Whether it must also have come to a finding there, over the sites at hand.
+    pub fn had_to_be_found(&self, tick: u64) -> bool {
+        let due = tick + DEADLINE_TICKS;
+        let mut near = self.health.iter().filter(|(ticks, _)| ranges::overlap(ticks, &(tick..due + 1)));
+        self.had_to_be_judged(tick)
+            && due < self.judged_ticks().end
+            && near.all(|(_, it)| !it.has_silent_site && it.excuse.is_none() && it.delay_ms == 0)
+    }
+
     /// How long after its wait a change may take.
     pub fn grace_ticks(&self) -> u64 {
         definition::grace_ticks(self.oracle.rule, self.oracle.lease_ms)
@@ -142,6 +182,20 @@ impl<'a> Case<'a> {
     pub fn has_rollback(&self, from_ms: u64, until_ms: u64) -> bool {
         self.has_fault(from_ms.saturating_sub(DEADLINE_MS), until_ms, |kind| {
             *kind == FaultKind::StoreRolledBack
+        })
+    }
+
+    /// When the store went backward, and when a new generation began for that, which may be much later.
+    pub fn restores_ms(&self) -> impl Iterator<Item = Range<u64>> {
+        let rollbacks = self.faults.iter().filter(|it| it.kind == FaultKind::StoreRolledBack);
+        let generations = self.record.hearing.iter().flat_map(|it| &it.generations);
+        rollbacks.map(|it| it.from_ms..it.until_ms).chain(generations.map(|(ms, _)| ms - DEADLINE_MS..*ms))
+    }
+
+    /// Whether either did in a span, or so shortly before that clients may not have seen it yet.
+    pub fn has_restore(&self, from_ms: u64, until_ms: u64) -> bool {
+        self.restores_ms().any(|ms| {
+            ranges::overlap(&ms, &(from_ms.saturating_sub(DEADLINE_MS)..until_ms.saturating_add(1)))
         })
     }
 

@@ -1,6 +1,6 @@
 //! A fleet that takes its time from wrong clocks keeps every promise by that time, so it is judged by that time.
 
-use super::{Ask, Broken, Channel, DEADLINE_MS, Evidence, Question, Record, Verdict, WrongTime};
+use super::{Ask, Broken, Channel, DEADLINE_MS, Evidence, Hearing, Question, Record, Verdict, WrongTime};
 
 /// Replaces what a verdict says of the run after the fleet's time went wrong, as far as that compares ticks with clocks.
 pub fn judge_again(record: &Record, time: &WrongTime, ask: Ask, mut verdict: Verdict) -> Verdict {
@@ -28,6 +28,7 @@ fn shifted(record: &Record, time: &WrongTime) -> Record {
     instants.extend(record.faults.iter_mut().flat_map(|it| [&mut it.from_ms, &mut it.until_ms]));
     instants.extend(record.relabels.iter_mut().flat_map(|it| [&mut it.asked_ms, &mut it.stored_ms]));
     instants.extend(record.pages.iter_mut().flatten().map(|it| &mut it.at_ms));
+    instants.extend(record.hearing.iter_mut().flat_map(Hearing::instants_ms));
     for leave in &mut record.maintenance {
         instants.extend([&mut leave.asked_ms, &mut leave.stored_ms, &mut leave.until_ms]);
     }

@@ -2,10 +2,9 @@
 //!
 //! A broken promise is *wrong* if clients were told something untrue, and otherwise *late*. [`served`], [`findings`],
 //! [`cuts`], [`leases`], [`pages`] and [`epochs`] look for wrong answers, under any fault. [`timing`] looks for late ones,
-//! wherever [`faults`] has no excuse. [`incidents`] judges what on-call was told, one incident at a time, and
-//! [`still`] does so by a simpler rule where no value changes.
+//! wherever [`faults`] has no excuse. [`incidents`] holds each page to the rules of `docs/paging.md`, and
+//! [`still`] to a simpler one where no value changes.
 
-mod absences;
 mod blind;
 mod case;
 mod choices;
@@ -17,13 +16,12 @@ mod findings;
 mod fleet_time;
 mod group_names;
 mod groups;
-mod guesses;
+mod hearing;
 mod incidents;
 mod leases;
 mod lookups;
 mod loss;
 mod pages;
-mod parted;
 mod ranges;
 mod record;
 mod rule;
@@ -32,10 +30,10 @@ mod score;
 mod served;
 mod sides;
 mod still;
-mod streamed;
 mod timeline;
 mod timing;
 mod unknown_past;
+mod unseen;
 mod verdict;
 mod waits;
 
@@ -48,6 +46,7 @@ use safezone_protocol::TICK_MS;
 use self::case::{Alert, Case};
 use self::cuts::Evidence;
 use self::definition::Definition;
+pub use self::hearing::{Heard, Hearing, Hole, Sight, Spell};
 pub use self::leases::SLACK_MS;
 pub use self::lookups::Ask;
 pub use self::loss::LossRate;

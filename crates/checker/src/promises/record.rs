@@ -7,6 +7,7 @@ use safezone_coordinator::json::{Cut, RuleStatus};
 use safezone_protocol::Tick;
 use serde::{Deserialize, Serialize};
 
+use super::Hearing;
 use crate::oracle::Ledger;
 
 /// Everything that the checker judges by. Times are Unix milliseconds, and site `i` is named `site-i`.
@@ -52,15 +53,15 @@ pub struct Record {
     /// What on-call was told of rules and groups, in order. `None` if nobody listened.
     #[serde(default)]
     pub pages: Option<Vec<Page>>,
-    /// Whether those are [the changes that clients got](Self::take_changes_for_pages), which waited for no pager.
+    /// Whether the sightings have every change of each incident, so that those can be judged.
     #[serde(default)]
-    pub pages_are_changes: bool,
+    pub has_incidents: bool,
+    /// What its leaders could know. Where that is not on record, it is inferred from the faults.
+    #[serde(default)]
+    pub hearing: Option<Hearing>,
     /// How many keys of one rule the leader has room for, if that may be fewer than the rule's `max_groups`.
     #[serde(default)]
     pub room: Option<usize>,
-    /// Up to how many keys a site sends the sums of all for a rule that fires on silence, unless that is the usual number.
-    #[serde(default)]
-    pub few_keys: Option<usize>,
     /// The reports of honest sites that cost them a link, because they were too large.
     #[serde(default)]
     pub oversized: Vec<Oversized>,
@@ -127,9 +128,9 @@ impl Record {
             relabels: Vec::new(),
             maintenance: Vec::new(),
             pages: None,
-            pages_are_changes: false,
+            has_incidents: false,
+            hearing: None,
             room: None,
-            few_keys: None,
             oversized: Vec::new(),
             has_bad_advice: false,
             wrong_time: None,

@@ -59,6 +59,11 @@ impl Scope {
         Self { labels, others, moves }
     }
 
+    /// When the labels of other sites kept them out, and when they were moving in or out.
+    pub fn moves(&self) -> &[FaultSpan] {
+        &self.moves
+    }
+
     /// Whether no edit of labels moves a site in or out.
     pub fn is_fixed(&self) -> bool {
         self.moves.is_empty()

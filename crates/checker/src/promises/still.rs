@@ -1,6 +1,6 @@
 //! While a rule's data stand still, no page of it opens or ends, whichever sites are absent and whoever leads.
 //!
-//! This needs no guess at an absent site and no share of blame: whenever a site was last heard, it had the sums that it has now.
+//! That follows from the rules, and is judged without them: whenever a site was last heard, it had the sums that it has now.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -8,9 +8,9 @@ use std::ops::Range;
 use safezone_protocol::{TICK_MS, Tick};
 
 use super::definition::Definition;
-use super::guesses::{PATIENCE_TICKS, STORED_TICKS, added};
 use super::scope::Scope;
 use super::sides::Side;
+use super::unseen::{STORED_TICKS, added};
 use super::{DEADLINE_MS, FaultKind, Page, Promise, Record, Verdict, group_names, ranges};
 
 type Group = BTreeMap<String, String>;
@@ -65,18 +65,20 @@ fn still_spell(record: &Record, definitions: &[&Definition]) -> Option<(Range<u6
     }
     let mut all = definitions.iter().map(|it| sides(it, last..Tick::at(record.until_ms).0));
     let first = all.next()??;
-    let when_ms = settled_ms..first_death_ms(record, lease_ms);
+    let when_ms =
+        settled_ms..first_death_ms(record, lease_ms, *definitions.last()?.unseen_for_ticks_since(0).start());
     all.all(|other| other.as_ref() == Some(&first)).then_some((when_ms, first))
 }
 
-/// From when some site may count as dead. One that is back for less than a lease may not have been heard.
-fn first_death_ms(record: &Record, lease_ms: u64) -> u64 {
+/// From when some site may count as dead. One that is back for less than a lease may not have been heard, and its time
+/// may run from its last heartbeat.
+fn first_death_ms(record: &Record, lease_ms: u64, unseen_for_ticks: u64) -> u64 {
     let absences_ms = (0..record.sites).flat_map(|site| {
         let silences = record.faults.iter().filter(|it| it.kind.is_silence() && it.kind.site() == Some(site));
         ranges::merged(silences.map(|it| it.from_ms..it.until_ms.saturating_add(lease_ms)))
     });
-    let deaths_ms =
-        absences_ms.filter_map(|ms| Some(ms.start + PATIENCE_TICKS * TICK_MS).filter(|it| *it < ms.end));
+    let deaths_ms = absences_ms
+        .filter_map(|ms| Some(ms.start - lease_ms + unseen_for_ticks * TICK_MS).filter(|it| *it < ms.end));
     deaths_ms.fold(record.until_ms, u64::min)
 }
 

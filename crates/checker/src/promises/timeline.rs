@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
-use safezone_protocol::TICK_MS;
+use safezone_protocol::{TICK_MS, Tick};
 
 use super::choices::choices;
 use super::faults::Health;
-use super::guesses::Guesses;
-use super::sides::{Part, Sides};
+use super::ranges;
+use super::sides::{Part, Side, Sides};
+use super::unseen::Values;
 use super::{Case, DEADLINE_TICKS};
 use crate::oracle::Gap;
 
@@ -38,11 +39,6 @@ impl Stretch {
         case.health.iter().filter_map(stretch).collect()
     }
 
-    /// Whether a finding of a tick is due within the usual deadline.
-    pub fn is_due_at(&self, case: &Case, tick: u64) -> bool {
-        self.ticks.contains(&tick) && self.deadline_ticks(case, 0) == case.grace_ticks()
-    }
-
     /// How long after a wait of so many ticks began its change is due.
     ///
     /// While a site is in doubt, findings can turn from partial to whole at any time, and only a whole one starts the
@@ -61,8 +57,8 @@ pub struct Timeline<'a> {
     pub whole: Sides,
     /// Over the sites at hand.
     pub stretches: Vec<(Stretch, Sides)>,
-    /// With guesses at the sites that are not.
-    pub guesses: Guesses<'a>,
+    /// As a leader may have seen them, and filled in for the sites that are not.
+    pub values: Values<'a>,
     swept: RefCell<Vec<(Vec<Gap>, Rc<Sides>)>>,
 }
 
@@ -73,7 +69,7 @@ impl<'a> Timeline<'a> {
             case,
             whole: Sides::join(keys, &[]),
             stretches: Vec::new(),
-            guesses: Guesses::new(case),
+            values: Values::new(case),
             swept: RefCell::default(),
         };
         // One sweep serves all ticks with the same members.
@@ -105,6 +101,19 @@ impl<'a> Timeline<'a> {
                 part.1.push(Rc::new(Sides::of_no_site(keys, stretch.ticks.clone())));
             }
             timeline.stretches.push((stretch, Sides::join(keys, &[part])));
+        }
+        // Near a fault, a finding may lack the very site that remembers a silent key.
+        for key in case.oracle.own_keys().filter(|_| Side::rests_on_memory(case.oracle.rule, &[])) {
+            let known = timeline.stretches.iter().flat_map(|(stretch, sides)| {
+                let settled = stretch.ticks.start + DEADLINE_TICKS..stretch.ticks.end;
+                ranges::within(&sides.runs(key, |side| side.across.is_some()), &settled)
+            });
+            let moves = case.faults.iter().filter(|it| it.kind.changes_input());
+            let moves = ranges::merged(moves.map(|it| Tick::at(it.from_ms).0..Tick::at(it.from_ms).0 + 1));
+            let known = ranges::without(ranges::merged(known), &moves)
+                .into_iter()
+                .map(|it| it.start..it.end - case.grace_ticks());
+            timeline.values.remembered.insert(key, ranges::merged(known));
         }
         timeline
     }

@@ -5,10 +5,10 @@ use std::ops::Range;
 use safezone_coordinator::json::{ReasonCode, RuleStatus, State};
 use safezone_protocol::{TICK_MS, Tick};
 
-use super::guesses::{Guesses, Lean, Recall};
 use super::ranges::{self, Ranges};
 use super::sides::{Side, Sides};
 use super::timeline::Stretch;
+use super::unseen::{Lean, Values};
 use super::{
     Alert, Case, DEADLINE_MS, DEADLINE_TICKS, FaultKind, FaultSpan, Promise, Sighting, Verdict, fires,
 };
@@ -127,7 +127,7 @@ impl<'a> Held<'a> {
     pub fn check(
         &mut self,
         sides: &Sides,
-        guesses: &Guesses,
+        values: &Values,
         blind: &[Range<u64>],
         failovers_ms: &[Range<u64>],
         verdict: &mut Verdict,
@@ -148,7 +148,7 @@ impl<'a> Held<'a> {
             };
             let runs = match due {
                 Due::Firing => {
-                    runs.into_iter().flat_map(|run| self.unexplained(run, guesses, verdict)).collect()
+                    runs.into_iter().flat_map(|run| self.unexplained(run, values, verdict)).collect()
                 }
                 _ => runs,
             };
@@ -181,7 +181,7 @@ impl<'a> Held<'a> {
 
     /// What is left of a run in which the data at hand are across, without the ticks at which only an absence may take
     /// them there. At those, clients may hold no finding, but not one that says that the data are back.
-    fn unexplained(&mut self, run: Range<u64>, guesses: &Guesses, verdict: &mut Verdict) -> Ranges {
+    fn unexplained(&mut self, run: Range<u64>, values: &Values, verdict: &mut Verdict) -> Ranges {
         let wait_ticks = Due::Firing.wait_ticks(self.case);
         let owed = self.owed(&run, self.stretch.deadline_ticks(self.case, wait_ticks));
         let held_by = |tick: u64| self.news.partition_point(|seen| seen.at_ms <= Tick(tick).end_ms());
@@ -195,13 +195,13 @@ impl<'a> Held<'a> {
             return vec![run];
         }
         let explained =
-            run.clone().filter(|tick| guesses.allow(self.alert, *tick, Recall::LOOSE, Lean::NotAcross));
+            run.clone().filter(|tick| values.may_fill_in_part(self.alert, *tick, Lean::NotAcross));
         let explained = ranges::merged(explained.map(|tick| tick..tick + 1));
         if wait_ticks == 0 && !explained.is_empty() && !self.alert.is_key {
             self.expect(Due::NotBack, owed, None, verdict);
         }
         let owed = ranges::without(vec![run.clone()], &explained);
-        // A finding that came before every guess was across had no delay.
+        // A finding that came before the filled value had to be across had no delay.
         let is_told =
             |first: &Range<u64>| self.is_news(Due::Firing, &run) && !self.is_news(Due::Firing, first);
         let is_partial = wait_ticks == 0 && self.stretch.is_whole == Some(false);

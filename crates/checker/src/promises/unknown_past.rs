@@ -5,12 +5,12 @@ use std::ops::Range;
 use safezone_coordinator::json::ReasonCode;
 use safezone_protocol::{TICK_MS, Tick};
 
-use super::guesses::{Lean, Recall};
+use super::blind::Unwatched;
 use super::ranges::{self, Ranges};
 use super::served::wait_goes_on;
 use super::timeline::Timeline;
 use super::timing::Due;
-use super::waits::Past;
+use super::unseen::Lean;
 use super::{Alert, Case, DEADLINE_TICKS, FaultKind, FaultSpan};
 
 /// The ticks at which an alert said that its past is unknown, and had cause to.
@@ -26,7 +26,44 @@ pub fn ticks(case: &Case, timeline: &Timeline, alert: &Alert) -> Ranges {
         FaultKind::StoreRolledBack => after_a_restore(case, timeline, alert, fault),
         _ => after_an_outage(case, timeline, alert, fault),
     }));
+    let generations =
+        generations(case).filter(|_| !said.is_empty()).map(|it| it..settled(case, timeline, alert, it));
+    let allowed = ranges::merged(allowed.into_iter().chain(generations));
     ranges::shared_by(2, said.into_iter().chain(allowed))
+}
+
+/// The first tick of each generation that followed a restore.
+fn generations(case: &Case) -> impl Iterator<Item = u64> {
+    case.record.hearing.iter().flat_map(|it| &it.generations).map(|(ms, _)| Tick::at(*ms).0 - 1)
+}
+
+/// The ticks at which no alert of a rule need be SAFE, since a restore may have lost one that had yet to recover.
+///
+/// That is until every site has been in a cut, and then for `keep_firing_for`. Under `recover_at`, a key that some site has no
+/// room for may stay so for good.
+pub fn of_every_alert(case: &Case) -> Ranges {
+    let (rule, grace_ticks) = (case.oracle.rule, case.grace_ticks());
+    let until = |first: u64| {
+        if rule.recover_at.is_some() && !Unwatched::of(case).any.is_empty() {
+            return u64::MAX;
+        }
+        let length = rule.keep_firing_for_ms.div_ceil(TICK_MS) + 2 * grace_ticks;
+        let faults = case
+            .faults
+            .iter()
+            .filter(|it| it.kind.interrupts() || matches!(it.kind, FaultKind::CoordinatorLost(_)));
+        let until = |fault: &FaultSpan| match fault.kind {
+            FaultKind::CoordinatorLost(_) => Tick::at(fault.from_ms).0 + DEADLINE_TICKS,
+            _ => Tick::at(fault.until_ms).0,
+        };
+        let edits = case.record.configs.iter().map(|it| Tick::at(it.asked_ms).0..Tick::at(it.settled_ms).0);
+        let delays = ranges::merged(faults.map(|it| Tick::at(it.from_ms).0..until(it) + 1).chain(edits));
+        delays
+            .iter()
+            .fold(first + length, |end, it| if it.start <= end { end.max(it.end + length) } else { end })
+    };
+    let may_have_gone_on = rule.keep_firing_for_ms > 0 || rule.recover_at.is_some();
+    generations(case).filter(|_| may_have_gone_on).map(|first| first..until(first)).collect()
 }
 
 /// The ticks at which a key may be UNCERTAIN because it was across when it found room, and nobody knows since when.
@@ -43,7 +80,7 @@ fn after_an_outage(case: &Case, timeline: &Timeline, alert: &Alert, outage: &Fau
     let wait = last_wait(case, timeline, alert, first.saturating_sub(1));
     // Sites return one by one, so the first finding may be a partial one.
     let end = Tick::at(outage.until_ms).0.min(case.judged_ticks().end);
-    let may_be_found_across = |tick| timeline.guesses.allow(alert, tick, Recall::Nothing, Lean::Across);
+    let may_be_found_across = |tick| timeline.values.may_see_in_part(alert, tick, Lean::Across);
     let was_across = case.oracle.rule.for_ms > 0
         && (wait.end > first || (end..end + DEADLINE_TICKS).any(may_be_found_across));
     if was_across { first..settled(case, timeline, alert, first).max(wait.end) } else { 0..0 }
@@ -80,7 +117,7 @@ fn last_wait(case: &Case, timeline: &Timeline, alert: &Alert, from: u64) -> Rang
     let mut seems_across = across.clone();
     seems_across.dedup_by(|next, run| {
         let is_unseen = next.start - run.end < case.longest_look_ticks()
-            && !(run.end..next.start).any(|tick| Past::new(case, timeline).had_to_be_judged(tick));
+            && !(run.end..next.start).any(|tick| case.had_to_be_judged(tick));
         run.end = if is_unseen { next.end } else { run.end };
         is_unseen
     });

@@ -40,14 +40,18 @@ pub enum Promise {
     CutsInOrder,
     /// An honest site sends no report that a coordinator must refuse for its size.
     ReportsFit,
-    /// Each incident is paged once, and its page follows its status.
+    /// Each incident is paged once, and gives way to another only by rule 7.
     OnePage,
-    /// Nothing pages that is not across, with the missing sites as they were last heard.
+    /// Rule 2: nothing pages unless its seen and its filled value are across.
     NoFalsePage,
-    /// Each failure pages by its deadline, whichever sites come and go, and whatever page is still open.
+    /// Rules 2 and 7: each such crossing pages by its deadline, whichever sites come and go.
     PageInTime,
-    /// A page resolves once its failure is over and the sites at fault are back, whichever others are missing.
+    /// Rules 5 and 6: a page ends once both values are back and no site holds it.
     PageResolves,
+    /// Rule 7: a page is held just when its seen value has been back for a lease.
+    HeldWhenBack,
+    /// Rule 9: a rule is unconfirmed just while unseen sites have kept a crossing from paging for a lease.
+    Unconfirmed,
     /// While no site's sums change, no absence, takeover or edit opens a page.
     NoneOpensWhileStill,
     /// Nor does any of those end one.
@@ -68,6 +72,8 @@ impl Promise {
                 | NoFalsePage
                 | PageInTime
                 | PageResolves
+                | HeldWhenBack
+                | Unconfirmed
         )
     }
 }
@@ -155,6 +161,9 @@ pub struct Counts {
     pub pages_checked: u64,
     /// The incidents that those were about.
     pub incidents_checked: u64,
+    /// The rules that were owed the ticket of rule 9.
+    #[serde(default)]
+    pub tickets_checked: u64,
     /// The alerts that were judged while their data stood still.
     #[serde(default)]
     pub still_alerts: u64,
@@ -181,6 +190,7 @@ impl Counts {
         self.lookups_checked += other.lookups_checked;
         self.pages_checked += other.pages_checked;
         self.incidents_checked += other.incidents_checked;
+        self.tickets_checked += other.tickets_checked;
         self.still_alerts += other.still_alerts;
     }
 }
@@ -197,6 +207,13 @@ impl fmt::Display for Counts {
                 f,
                 "under loss, an old status was served past its deadline {} times",
                 self.stale_under_loss
+            )?;
+        }
+        if self.tickets_checked > 0 {
+            writeln!(
+                f,
+                "{} rules were owed a ticket for a crossing that could not page",
+                self.tickets_checked
             )?;
         }
         if self.still_alerts > 0 {

@@ -12,6 +12,7 @@ mod failovers;
 mod faults;
 mod flows;
 mod generations;
+mod hearing;
 mod input;
 mod invariants;
 mod key_visits;
@@ -99,6 +100,7 @@ fn judge(mut world: World, falsify: impl FnOnce(&mut Record)) -> Outcome {
     let (mut record, start_ms) = (world.outside.record, world.outside.agenda.start_ms);
     let (visits, key_visits) = (&world.clients.visits, &world.clients.key_visits);
     record.pages = Some(visits::pages(visits));
+    record.hearing = Some(world.outside.listener.finish(&world.outside.store.head().stored.fleet, visits));
     falsify(&mut record);
     let mut verdict = promises::check_asking(&record, &|question| {
         if question.is_alone { key_visits.look_up(question) } else { visits::look_up(visits, question) }

@@ -159,6 +159,11 @@ pub(super) fn id_of(fleet: &Fleet, site: usize) -> Option<SiteId> {
     fleet.sites.iter().rposition(|member| member.name == name).map(|index| SiteId(index as u32))
 }
 
+/// The number of the site that has an id.
+pub(super) fn number_of(fleet: &Fleet, id: SiteId) -> Option<usize> {
+    fleet.sites.get(id.index())?.name.strip_prefix("site-")?.parse().ok()
+}
+
 /// All the configurations of one run.
 pub struct Configs(pub Vec<Arc<RuleSet>>);
 

@@ -362,6 +362,8 @@ impl Process {
         }
         self.machine.set_queue_delay(self.intake.delay_ms(outside.agenda.now_ms));
         self.machine.handle_step(now);
+        let (coverage, fleet) = (self.machine.coverage(now), &self.copy.stored.fleet);
+        outside.listener.note_step(id.0.into(), outside.agenda.now_ms, coverage, fleet);
         self.view = self.machine.view(now);
         self.writer.continuity.lease = self.view.clone().or(self.writer.continuity.lease.take());
         let is_leased = self.read_lease(now).is_some();
@@ -451,6 +453,15 @@ impl Process {
                 outside.reached.see_report(site, &report);
                 if !std::mem::replace(&mut self.has_heard_a_site, true) {
                     outside.first_heard_ms.push(outside.agenda.now_ms);
+                }
+                let is_honest = !outside
+                    .plan
+                    .episodes
+                    .iter()
+                    .any(|it| matches!(it.fault, Fault::Hostile(liar, _) if liar == number));
+                if host == number && is_honest {
+                    let when = (number, outside.agenda.now_ms, self.machine.coverage(now).next().is_some());
+                    outside.listener.note_message(when, &report, &outside.configs);
                 }
                 outside.deliveries[number].note(outside.agenda.now_ms, &report);
                 if let Some(reply) = self.machine.handle_message(now, site, report) {

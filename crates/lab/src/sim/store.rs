@@ -112,8 +112,9 @@ impl Outside<'_> {
             log.append(&append.append);
             log.feed(&mut next);
             self.tell_of(node, &next);
-            invariants::assert_transaction(self.store.head(), &next, &self.record);
             generations::assert_transaction(self.store.head(), &next, append.remembered, &self.record);
+            invariants::assert_transaction(self.store.head(), &next);
+            self.listener.note_generation(self.agenda.now_ms, next.stored.generation().began);
             self.store.writers.push((self.agenda.now_ms, append.coordinator));
             self.store.chain.push((log, next));
             for coordinator in 0..self.plan.coordinators {

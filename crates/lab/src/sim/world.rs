@@ -13,6 +13,7 @@ use super::agenda::{Agenda, Clock, Trace};
 use super::clients::{CLIENTS, Clients};
 use super::faults::Active;
 use super::flows::Requests;
+use super::hearing::Listener;
 use super::operator::Operator;
 use super::plan::{Configs, Episode, Fault, Plan};
 use super::policies::Policy;
@@ -75,6 +76,7 @@ pub struct Outside<'a> {
     pub record: Record,
     /// Every batch that shippers had for the sites, if the run is to be scored.
     pub offered: Option<Ledger>,
+    pub listener: Listener,
     pub reached: Reached,
     /// By site.
     pub deliveries: Vec<Deliveries>,
@@ -161,7 +163,7 @@ impl<'a> World<'a> {
             from_ms: agenda.start_ms + plan.boot_ms + BOOT_MS,
             labels: plan.labels.clone(),
             room: configs.room(plan.bounds, sites),
-            few_keys: Some(plan.bounds.few_keys),
+            has_incidents: true,
             has_bad_advice: plan.policy != Policy::Shipped,
             ..Record::new(
                 sites,
@@ -189,6 +191,7 @@ impl<'a> World<'a> {
             store,
             record,
             offered: None,
+            listener: Listener::default(),
             reached: Reached::default(),
             deliveries: vec![Deliveries::default(); sites],
             site_of_host,

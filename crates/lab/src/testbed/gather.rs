@@ -75,7 +75,8 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
     let (ledger, intake) = regenerate(&traffic, &sent, ledger)?;
     let (sites, coordinators, configs) = (plan.sites.len(), plan.coordinators.len(), vec![Applied::FIRST]);
     let from_ms = time_of(traffic.fill_ticks());
-    let mut record = Record {
+    let record = Record {
+        has_incidents: true,
         configs,
         from_ms,
         until_ms,
@@ -86,7 +87,6 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         other_keys,
         ..Record::new(sites, coordinators, ledger)
     };
-    record.take_changes_for_pages();
     let silences = Some(Silences::of(&record));
     let stretches =
         traffic.stretches().map(|(name, ticks)| (name.into(), time_of(ticks.start)..time_of(ticks.end)));

@@ -1,248 +1,157 @@
-//! Pages that are missed, late or stuck. A wait runs on while sites come and go, and ends wherever a finding is due.
+//! Turns that the rules gave, and that an incident did not take. A wait runs on while sites come and go, and ends wherever a
+//! finding is due.
 
-use std::cell::LazyCell;
 use std::ops::Range;
 
-use safezone_protocol::timing::BEAT_STEP_TICKS;
+use safezone_coordinator::json::{Incident, Phase};
 use safezone_protocol::{TICK_MS, Tick};
 
-use super::super::absences::Lack;
-use super::super::guesses::{Lean, Recall, added};
-use super::super::leases::site_numbers;
 use super::super::ranges::{self, Ranges};
 use super::super::sides::Side;
 use super::super::timing::Due;
-use super::super::{DEADLINE_MS, DEADLINE_TICKS, FaultKind, Promise, SLACK_MS, Verdict};
-use super::{Blame, Incidents, Paged};
-use crate::oracle::Truth;
+use super::super::unseen::{Lean, Look, Odds, Run, Standing};
+use super::super::{DEADLINE_MS, DEADLINE_TICKS, FaultKind, Promise, SLACK_MS, Sight, Verdict};
+use super::{Incidents, Span, live};
 
-/// A wait that ends in a page, or in a resolution.
-struct Wait {
+/// A wait that ends in a turn of an incident.
+pub(super) struct Wait {
     ticks: u64,
     /// The ticks by whose ends a leader must have had a finding on the wait's side.
-    shown: Ranges,
+    pub shown: Ranges,
     /// Those at which it may have lapsed, whatever the value was.
-    breaks: Ranges,
+    pub breaks: Ranges,
 }
 
 /// A wait that was over.
-struct Overdue {
+pub(super) struct Overdue {
     /// The tick since which every finding was on its side.
     began: u64,
-    ticks: Range<u64>,
+    pub ticks: Range<u64>,
 }
 
 impl Incidents<'_> {
-    pub(super) fn check_owed(&self, paged: &[Paged], verdict: &mut Verdict) {
+    pub(super) fn check_owed(&self, late_ms: &[Range<u64>], verdict: &mut Verdict) {
         let rule = self.case.oracle.rule;
-        let firing = self.wait(Due::Firing, rule.for_ms, |_| true);
-        let told_ms = |ms| if self.case.record.pages_are_changes { ms } else { self.soonest_ms(ms) };
-        let served = |it: &Paged| {
-            Tick::at(told_ms(it.open_ms.start)).0..Tick::at(it.open_ms.end.saturating_add(SLACK_MS)).0
+        let mut report = |promise, overdue: Option<Overdue>, why: &str| {
+            overdue.into_iter().for_each(|it| self.report(promise, it, why, late_ms, verdict));
         };
-        let lacking = |paged: &[Paged]| {
-            ranges::without(firing.shown.clone(), &ranges::merged(paged.iter().map(served)))
-        };
-        for ticks in lacking(paged) {
+        let opening = self.wait(Due::Firing, rule.for_ms);
+        for ticks in opening.shown.iter().flat_map(|it| self.unpaged(it.clone())) {
+            // A page waits for its status, which has a filled value of its own.
+            let status = |tick| self.values().look(Run::Status, tick);
             let is_across = |tick| {
-                !self.may_be(Lean::NotAcross, tick, Recall::LOOSE)
-                    && self.is_remembered(tick)
-                    && !self.guesses().allow_uncounted(self.alert, tick, Lean::NotAcross)
+                !self.may_fill_at(tick, Lean::NotAcross)
+                    && !self.may_fill(&status(tick), Standing::Either, Lean::NotAcross)
             };
-            if let Some(overdue) = self.overdue(&firing, ticks, is_across) {
-                self.report(
-                    Promise::PageInTime,
-                    overdue,
-                    "it has been across, and nobody was paged",
-                    verdict,
-                );
-            }
+            let overdue = self.overdue(&opening, ticks, is_across);
+            report(Promise::PageInTime, overdue, "both values have been across, and nobody was paged");
         }
-        for (index, it) in paged.iter().enumerate() {
-            let open = it.opening.end..Tick::at(told_ms(it.open_ms.end)).0;
-            let alone = ranges::within(&lacking(&paged[index + 1..]), &open);
-            if let Some(overdue) = alone.into_iter().find_map(|ticks| self.swallowed(it, &firing, ticks)) {
-                let why = format!("it has failed anew, and only incident {} was paged", it.id);
-                self.report(Promise::PageInTime, overdue, &why, verdict);
-            }
-            if let Some(overdue) = self.stuck(&paged[..=index], &open) {
-                let why = format!("its failure has been over, and incident {} stayed open", it.id);
-                self.report(Promise::PageResolves, overdue, &why, verdict);
-            }
-        }
-    }
-
-    /// When a failure elsewhere was owed a page of its own, while an incident waited for absent sites.
-    fn swallowed(&self, it: &Paged, firing: &Wait, ticks: Range<u64>) -> Option<Overdue> {
-        let (case, absences) = (self.case, self.guesses().absences());
-        let before = Some(it.opening.end..ticks.start).filter(|before| !before.is_empty())?;
-        let easing_ms = case.oracle.rule.keep_firing_for_ms.max(case.oracle.lease_ms);
-        let easing = self.wait(Due::Safe, easing_ms + case.longest_look_ticks() * TICK_MS, |_| true);
-        let is_back = |tick| tick >= it.opening.end && !self.may_be(Lean::NotBack, tick, Recall::Nothing);
-        let mut calms = ranges::within(&easing.shown, &before).into_iter().rev();
-        let calm = calms.find_map(|ticks| self.overdue(&easing, ticks, is_back))?;
-        let eased = calm.ticks.end - 1;
-
-        // A site that has returned within `keep_firing_for` has yet to be seen well for that long.
-        let keep_ticks = case.oracle.rule.keep_firing_for_ms / TICK_MS;
-        let recent = if keep_ticks > 0 { eased - keep_ticks - case.grace_ticks() } else { eased };
-        let awaited_at = |tick: u64| {
-            let before = self.alert.sightings.iter().take_while(move |seen| seen.at_ms < tick * TICK_MS);
-            let shown =
-                before.max_by_key(|seen| seen.status.epoch).and_then(|seen| seen.status.incident.as_ref());
-            shown.into_iter().flat_map(|it| site_numbers(&it.waiting_for))
-        };
-        // One that the incident waits for may do so for a lease longer. Its own failure is then not elsewhere.
-        let lately = absences.sites(recent.saturating_sub(case.oracle.lease_ms / TICK_MS)..eased + 1);
-        let absent =
-            Vec::from_iter(lately.filter(|site| {
-                absences.sites(recent..eased + 1).chain(awaited_at(eased)).any(|it| it == *site)
-            }));
-        let is_across = |tick| {
-            let may_not_be = |holders| {
-                self.guesses().allow_without(&holders, self.alert, tick, Recall::LOOSE, Lean::NotAcross)
-            };
-            self.is_remembered(tick)
-                && !self.holders_among(&absent, it).any(may_not_be)
-                && !self.guesses().allow_untaken(self.alert, tick)
-        };
-        let overdue = self.overdue(firing, ticks, is_across)?;
-        // An incident is no longer held once one of its sites has returned failing, and has taken the value across before the
-        // others did by themselves.
-        let relapses = |site: usize, tick: u64| {
-            let fails = self.guesses().history(Some(site), self.alert).is_none_or(|own| {
-                let everywhere = added(&own.at(tick), &own.at(tick), case.record.sites as f64);
-                Side::of_key(case.oracle, self.alert.key, tick, &everywhere).keeps_firing != Some(false)
+        for span in &self.spans {
+            let first_overdue =
+                |wait: &Wait, is_in: &dyn Fn(&Incident) -> bool, holds: &dyn Fn(u64) -> bool| {
+                    let spells = self.spells(|it| it.id == span.id && is_in(it));
+                    let holds = |tick| span.opening.end <= tick && holds(tick);
+                    let mut spells = spells.iter().flat_map(|ticks| ranges::within(&wait.shown, ticks));
+                    spells.find_map(|ticks| self.overdue(wait, ticks, holds))
+                };
+            // While a site lacks something, only a cut shows the filled value, and that may take a lease more.
+            let stuck = [0, self.case.oracle.lease_ms].into_iter().find_map(|more_ms| {
+                let is_back = |tick| {
+                    (more_ms > 0 || !self.values().may_lack(&self.look(tick)))
+                        && self.must_count_as_back(span, tick)
+                };
+                first_overdue(&self.wait(Due::Safe, rule.keep_firing_for_ms + more_ms), &|_| true, &is_back)
             });
-            fails
-                && !absences.is_gone(site, &(tick..tick + 1))
-                && self.may_be(Lean::NotBack, tick, Recall::Nothing)
-        };
-        let has_relapsed = absent.iter().any(|site| (eased..overdue.began).any(|tick| relapses(*site, tick)));
-        // Nor is it once all are back, and only `keep_firing_for` is left to run.
-        let was_held = awaited_at(overdue.began - case.grace_ticks()).next().is_some()
-            || absent
-                .iter()
-                .all(|site| absences.is_gone(*site, &(eased - case.grace_ticks()..overdue.began)));
-        (was_held && !has_relapsed).then_some(overdue)
+            let why = format!("both values have been back, and incident {} stayed open", span.id);
+            report(Promise::PageResolves, stuck, &why);
+
+            // The lease is counted at findings, and a takeover may start it again.
+            let mut easing =
+                self.wait(Due::Safe, self.easing_ms() + self.case.longest_look_ticks() * TICK_MS);
+            easing.breaks = ranges::merged(easing.breaks.into_iter().chain(self.takeovers()));
+            let is_eased = |tick| {
+                let look = self.look(tick);
+                !self.may_not_seem_back(span, &look) && self.may_count_as_back(span, &look).is_err()
+            };
+            let unheld = first_overdue(&easing, &|it| it.phase == Phase::Open, &is_eased);
+            let why = format!("the seen value has been back, and incident {} was not held", span.id);
+            report(Promise::HeldWhenBack, unheld, &why);
+
+            let is_across = |tick| !self.may_see(&self.look(tick), Lean::NotAcross);
+            let swallowed = first_overdue(&opening, &|it| it.phase == Phase::Held, &is_across);
+            let why = format!("it has failed anew, and incident {} stayed held", span.id);
+            report(Promise::PageInTime, swallowed, &why);
+        }
     }
 
-    /// When the last of some incidents was owed its resolution.
-    fn stuck(&self, paged: &[Paged], open: &Range<u64>) -> Option<Overdue> {
-        let (case, guesses, it) = (self.case, self.guesses(), paged.last()?);
-        let rule = case.oracle.rule;
-        let resolves = |is_whole| rule.resolve_on_partial || is_whole == Some(true);
-        let mut recovery = self.wait(Due::Safe, rule.keep_firing_for_ms + case.oracle.lease_ms, resolves);
-        recovery.breaks = ranges::merged(recovery.breaks.iter().chain(self.blind).cloned());
-        // An incident that replaces another goes on waiting for that one's sites.
-        let first = paged.windows(2).rposition(|pair| pair[0].open_ms.end < pair[1].open_ms.start);
-        let chain = &paged[first.map_or(0, |index| index + 1)..];
-        let blames = LazyCell::new(|| Vec::from_iter(chain.iter().map(|it| Blame::of(self, it))));
-        let later = LazyCell::new(|| Vec::from_iter(chain.iter().map(|it| Blame::while_open(self, it))));
-        // A site is back once the failure has been seen to be over with it at hand.
-        let was_back = |site: usize, tick: u64| {
-            let left = guesses.absences().since(site, tick).saturating_sub(case.grace_ticks());
-            let first = left.saturating_sub(rule.keep_firing_for_ms / TICK_MS + case.grace_ticks());
-            let is_seen_well = |tick| {
-                guesses.absences().at(site, tick).next().is_none()
-                    && !ranges::holds(&recovery.breaks, tick)
-                    && !self.may_be(Lean::NotBack, tick, Recall::Nothing)
-            };
-            it.opening.end <= first && ranges::holds(&recovery.shown, left) && (first..left).all(is_seen_well)
-        };
-        let is_over = |tick: u64| {
-            let absent = || guesses.absences().sites(tick..tick + 1);
-            let has_no_suspect = || {
-                let sites: Vec<usize> = absent().filter(|site| !was_back(*site, tick)).collect();
-                let is_forgotten =
-                    |site: &usize| guesses.may_have_forgotten(guesses.absences().since(*site, tick), tick);
-                let part = if sites.iter().any(is_forgotten) { Blame::SLIGHT } else { Blame::MINOR };
-                // A store that has gone backward has lost who was at fault.
-                let is_restored = case.has_rollback(
-                    it.opening.start.saturating_sub(case.news_ticks()) * TICK_MS,
-                    tick * TICK_MS,
-                );
-                sites.is_empty()
-                    || !is_restored
-                        && !sites.iter().any(|site| {
-                            is_forgotten(site)
-                                && (self.left_failing(it, *site, tick)
-                                    || self.kept_a_total_across(&chain[0], *site, tick)
-                                    || self.may_have_the_key(it, *site, tick))
-                        })
-                        && case.judged_ticks().start <= it.opening.start
-                        && blames.iter().all(|blame| blame.is_under(part, &sites))
-                        && later.iter().all(|blame| blame.is_under(part, &sites))
-            };
-            tick >= it.opening.end
-                && (rule.resolve_on_partial || absent().next().is_none())
-                && !self.may_be(Lean::NotBack, tick, Recall::loose(it.opening.end))
-                && !guesses.allow_uncounted(self.alert, tick, Lean::NotBack)
-                && has_no_suspect()
-        };
-        ranges::within(&recovery.shown, open)
-            .into_iter()
-            .find_map(|ticks| self.overdue(&recovery, ticks, is_over))
+    /// For how long the seen value is back before a page is held.
+    pub(super) fn easing_ms(&self) -> u64 {
+        self.case.oracle.lease_ms.max(self.case.oracle.rule.keep_firing_for_ms)
     }
 
-    /// Whether a site that is absent at a tick left before an incident opened, and was across by itself when it was last
-    /// heard. Its last sums may then have kept the value across.
-    fn left_failing(&self, it: &Paged, site: usize, tick: u64) -> bool {
-        let (guesses, left) = (self.guesses(), self.guesses().absences().since(site, tick));
-        guesses.history(Some(site), self.alert).filter(|_| left < it.opening.end).is_some_and(|own| {
-            let fails = |then| guesses.excess(self.alert, then, &own.at(then)).is_some_and(|it| it > 0.0);
-            // Any one site is across by itself under a total that fires on silence, and none can hide its failure.
-            let silence = Side::of_key(self.case.oracle, self.alert.key, tick, &vec![0; own.at(left).len()]);
-            silence.across == Some(false) && (left.saturating_sub(self.case.news_ticks())..=left).any(fails)
+    /// Whether some site that left during an incident still lacks something.
+    pub(super) fn is_held_for_a_site(&self, span: &Span, look: &Look) -> Odds {
+        self.any_site(look, Sight::is_unseen, |_, it| {
+            Standing::Open(span.first_opening.clone()).has_seen_leave(it)
         })
     }
 
-    /// Whether a site that is absent at a tick left during an incident with over a tenth of a total's limit, and the total was
-    /// afterward across only with those last sums.
-    fn kept_a_total_across(&self, it: &Paged, site: usize, tick: u64) -> bool {
-        let guesses = self.guesses();
-        let silence = guesses.absences().at(site, tick).find(|it| it.lack == Lack::Silent);
-        let Some(left) = silence.map(|it| it.began) else { return false };
-        let tips = |now: u64, last: &[i128]| {
-            let is_gone = |other: &usize| guesses.absences().is_gone(*other, &(now..now + 1));
-            let away =
-                (0..self.case.record.sites).filter(is_gone).chain(guesses.outsiders(now)).chain([site]);
-            let rest = guesses.sums_without(&away.collect(), self.alert, now)?;
-            let (with, rule) = (added(&rest, last, 1.0), self.case.oracle.rule_at(self.alert.key, now)?);
-            let moved = guesses.excess(self.alert, now, &with)? - guesses.excess(self.alert, now, &rest)?;
-            let sides = [rest, with].map(|sums| Side::of(rule, &sums).keeps_firing);
-            Some(sides == [Some(false), Some(true)] && moved > rule.condition.limit.threshold().abs() / 10.0)
-        };
-        let is_total = !self.case.oracle.rule.condition.statistic.is_per_record();
-        guesses.history(Some(site), self.alert).filter(|_| is_total && left >= it.opening.start).is_some_and(
-            |own| {
-                let beats = |ticks: Range<u64>| ticks.filter(|tick| tick.is_multiple_of(BEAT_STEP_TICKS));
-                let mut lasts =
-                    beats(left.saturating_sub(self.case.news_ticks())..left + 1).map(|then| own.at(then));
-                lasts.any(|last| beats(left..tick).any(|now| tips(now, &last) == Some(true)))
-            },
-        )
+    /// What is left of some ticks without those at whose ends clients held a page.
+    pub(super) fn unpaged(&self, ticks: Range<u64>) -> Ranges {
+        let told =
+            self.spells(|_| true).into_iter().map(|it| it.start..it.end.saturating_add(SLACK_MS / TICK_MS));
+        // Until the next generation, a store that has gone backward may have any earlier incident, and no client need be told.
+        let generations = || self.case.record.hearing.iter().flat_map(|it| &it.generations);
+        let rollbacks = self.case.faults.iter().filter(|it| it.kind == FaultKind::StoreRolledBack);
+        let restored = rollbacks
+            .filter(|it| self.spans.first().is_some_and(|span| span.opening.start * TICK_MS < it.until_ms));
+        let restored = restored.map(|it| {
+            let next_change_ms =
+                self.changes.iter().map(|seen| seen.at_ms).find(|ms| *ms > it.until_ms + DEADLINE_MS);
+            let next_ms = generations().map(|(ms, _)| *ms).find(|ms| *ms >= it.from_ms).or(next_change_ms);
+            Tick::at(it.from_ms).0 - 1..Tick::at(next_ms.unwrap_or(u64::MAX)).0
+        });
+        ranges::without(vec![ticks], &ranges::merged(told.chain(restored)))
     }
 
-    /// Whether a key has too few records at hand to go by, and a site has left during its incident. Its failing records may
-    /// have moved there.
-    fn may_have_the_key(&self, it: &Paged, site: usize, tick: u64) -> bool {
-        let (guesses, condition) = (self.guesses(), &self.case.oracle.rule.condition);
-        let away = guesses.absences().sites(tick..tick + 1).chain(guesses.outsiders(tick)).collect();
-        self.alert.is_key
-            && guesses.absences().since(site, tick) >= it.opening.start
-            && guesses
-                .sums_without(&away, self.alert, tick)
-                .is_some_and(|sums| Truth::has_too_few_records(condition, &sums))
+    /// The ticks at whose ends clients held an incident that passes a test.
+    pub(super) fn spells(&self, test: impl Fn(&Incident) -> bool) -> Ranges {
+        let (case, next) = (self.case, self.changes.iter().skip(1).map(|it| it.at_ms).chain([u64::MAX]));
+        let spells = self.changes.iter().zip(next).filter(|(seen, _)| {
+            live(seen).is_some_and(&test) && !case.definition.lost_its_alerts_since(&seen.status)
+        });
+        ranges::merged(spells.map(|(seen, until_ms)| {
+            let restores =
+                case.restores_ms().filter(|ms| ms.end > seen.status.changed_at_unix_ms.min(seen.at_ms));
+            let until_ms = restores.map(|ms| ms.end - 1).fold(until_ms, u64::min);
+            Tick::at(seen.at_ms - 1).0..Tick::at(until_ms - 1).0
+        }))
     }
 
-    /// A wait for one side, in the stretches that `counts` picks by whether they are whole.
-    fn wait(&self, due: Due, wait_ms: u64, counts: impl Fn(Option<bool>) -> bool) -> Wait {
+    /// The ticks around the beginning of each term.
+    pub(super) fn takeovers(&self) -> impl Iterator<Item = Range<u64>> {
+        let told_ms = self.case.record.hearing.iter().flat_map(|it| it.terms_ms.clone());
+        told_ms
+            .chain(self.case.takeovers().map(|seen| seen.at_ms))
+            .map(|ms| Tick::at(ms).0..Tick::at(ms).0 + 1)
+    }
+
+    /// A wait for one side.
+    pub(super) fn wait(&self, due: Due, wait_ms: u64) -> Wait {
         let (case, judged) = (self.case, self.case.judged_ticks());
-        let stretches = self.timeline.stretches.iter().filter(|(stretch, _)| counts(stretch.is_whole));
-        let shown = stretches.flat_map(|(stretch, sides)| {
-            let runs = sides.runs(self.alert.key, |side| due.follows_from(side)).into_iter();
-            runs.map(|run| run.start.max(judged.start) + stretch.deadline_ticks(case, 0)..run.end)
+        let shown = self.timeline.stretches.iter().flat_map(|(stretch, sides)| {
+            let mut runs = sides.runs(self.alert.key, |side| due.follows_from(side));
+            if due == Due::Firing
+                && self.fires_on_an_empty_window()
+                && self.values().may_have_nobody(&self.look(stretch.ticks.end - 1))
+            {
+                let empty = stretch
+                    .ticks
+                    .clone()
+                    .filter(|tick| self.values().is_window_empty(&self.look(*tick)).must);
+                runs.extend(ranges::merged(empty.map(|tick| tick..tick + 1)));
+            }
+            runs.into_iter().map(|run| run.start.max(judged.start) + stretch.deadline_ticks(case, 0)..run.end)
         });
         // A failover may take all of a short lease.
         let stops_findings = |kind: &FaultKind| {
@@ -257,15 +166,28 @@ impl Incidents<'_> {
             _ => Tick::at(fault.from_ms).0..Tick::at(fault.until_ms).0 + DEADLINE_TICKS,
         });
         let unjudged = [0..judged.start, judged.end..u64::MAX];
-        let breaks = ranges::merged(outages.chain(unjudged).chain(self.alert.unwatched.iter().cloned()));
+        let restores = case.restores_ms().map(|ms| Tick::at(ms.start).0..Tick::at(ms.end).0 + DEADLINE_TICKS);
+        let breaks = ranges::merged(
+            outages.chain(restores).chain(unjudged).chain(self.alert.unwatched.iter().cloned()),
+        );
         Wait { ticks: wait_ms.div_ceil(TICK_MS), shown: ranges::merged(shown), breaks }
     }
 
-    /// The last spell of some ticks at which a wait was over, if it goes on at each tick that `holds`.
-    fn overdue(&self, wait: &Wait, ticks: Range<u64>, holds: impl Fn(u64) -> bool) -> Option<Overdue> {
+    /// Whether it is across with no records, and needs no site to remember its key.
+    fn fires_on_an_empty_window(&self) -> bool {
+        let rule = self.case.oracle.rule;
+        !self.alert.is_key && Side::of(rule, &vec![0; rule.windows.len()]).across == Some(true)
+    }
+
+    /// The last of some ticks at which a wait was over, if it must have gone on at every tick that `holds`.
+    pub(super) fn overdue(
+        &self,
+        wait: &Wait,
+        ticks: Range<u64>,
+        holds: impl Fn(u64) -> bool,
+    ) -> Option<Overdue> {
         let grace_ticks = self.case.grace_ticks();
-        let lapses =
-            |tick: &u64| ranges::holds(&wait.breaks, *tick) || self.may_lack_finding(*tick) || !holds(*tick);
+        let lapses = |tick: &u64| ranges::holds(&wait.breaks, *tick) || !holds(*tick);
         let mut end = ticks.end;
         // The oldest tick is tried first: where a page came in time, the value had not crossed by then.
         while ticks.start < end {
@@ -282,32 +204,22 @@ impl Incidents<'_> {
         None
     }
 
-    /// Whether a leader may have had no site to go by at a tick, or other sites than before.
-    fn may_lack_finding(&self, tick: u64) -> bool {
-        let (guesses, absences) = (self.guesses(), self.guesses().absences());
-        let absent: Vec<usize> = absences.sites(tick..tick + 1).collect();
-        let is_unknown = |site: &usize| absences.at(*site, tick).any(|it| it.lack == Lack::Unknown);
-        let outsiders = guesses.outsiders(tick);
-        absent.iter().any(is_unknown)
-            || (0..self.case.record.sites).all(|site| absent.contains(&site) || outsiders.contains(&site))
-    }
-
-    /// Whether a key that silence takes across was known to the sites at hand.
-    fn is_remembered(&self, tick: u64) -> bool {
-        let mut stretches = self.timeline.stretches.iter();
-        !Side::rests_on_memory(self.case.oracle.rule, &[])
-            || stretches.any(|(_, sides)| sides.at(self.alert.key, tick).across == Some(true))
-    }
-
     /// A page that is a lease late is missed, and one that is open a lease too long is stuck. Both are wrong.
-    fn report(&self, promise: Promise, overdue: Overdue, why: &str, verdict: &mut Verdict) {
+    fn report(
+        &self,
+        promise: Promise,
+        overdue: Overdue,
+        why: &str,
+        late_ms: &[Range<u64>],
+        verdict: &mut Verdict,
+    ) {
         let (case, Overdue { began, ticks }) = (self.case, overdue);
         let when_ms = Tick(ticks.start).end_ms()..Tick(ticks.end).end_ms();
         let evidence = format!("{}: since tick {began} {why}", self.alert.name);
         let is_lossy = case.has_fault(Tick(began).end_ms(), when_ms.start, |kind| *kind == FaultKind::Lossy);
         if when_ms.end - when_ms.start >= case.oracle.lease_ms && !case.record.has_bad_advice {
             verdict.wrong(promise, when_ms, evidence);
-        } else if self.late_ms.iter().any(|late_ms| ranges::overlap(late_ms, &when_ms)) {
+        } else if late_ms.iter().any(|late_ms| ranges::overlap(late_ms, &when_ms)) {
         } else if is_lossy {
             verdict.late_in_loss(promise, when_ms, evidence);
         } else {

@@ -11,6 +11,7 @@ mod customers;
 mod dice;
 mod edits;
 mod options;
+mod patience;
 mod restores;
 mod scout;
 mod still;
@@ -50,6 +51,8 @@ pub enum Feature {
     Crowds,
     /// Five minutes in which some site is always missing, and one failure follows another
     Churn,
+    /// An `unseen_for` that runs out within the run
+    UnseenFor,
 }
 
 /// One seed in so many has [`Feature::Crowds`]. It takes as long as ten others.
@@ -120,6 +123,12 @@ impl Generator {
 
     /// The plan of a seed.
     pub fn draw(&self, seed: u64) -> Plan {
+        let plan = self.draw_with_default_patience(seed);
+        // Data that stand still show nothing once a site has run out.
+        if self.is_still || self.without.contains(&Feature::UnseenFor) { plan } else { patience::add(plan) }
+    }
+
+    fn draw_with_default_patience(&self, seed: u64) -> Plan {
         if self.is_still {
             return Plan { has_checkpoints: self.has_checkpoints, ..still::draw(seed) };
         }

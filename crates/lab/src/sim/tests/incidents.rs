@@ -1,6 +1,6 @@
 //! One incident is one page, although some site is always missing.
 //!
-//! Each story says what on-call is told. Its pages are then falsified, and the checker must tell how.
+//! Each story says what on-call is told. [`super::paging`] shows that the checker would notice anything else.
 
 use std::ops::Range;
 
@@ -36,6 +36,11 @@ pub(super) fn requests(site: usize, status: i64, when: Range<i64>) -> Flow {
 
 pub(super) fn away(site: usize, when: Range<u64>) -> Episode {
     episode(1000 * when.start, 1000 * (when.end - when.start), Fault::Isolate(Target::Site(site), Way::Both))
+}
+
+/// It does nothing but make the run last until this second.
+pub(super) fn end_at(second: u64) -> Episode {
+    episode(1000 * second, 1, Fault::Drought(Vec::new()))
 }
 
 fn failover(at: u64) -> Episode {
@@ -75,7 +80,7 @@ fn assert_pages(record: &Record, expected: &[(bool, Range<u64>)]) {
     assert!(pages.len() == expected.len() && pages.iter().zip(expected).all(fits), "{pages:?}");
 }
 
-pub(super) fn falsified(record: &Record, falsify: impl FnOnce(&mut Vec<Page>)) -> Verdict {
+fn falsified(record: &Record, falsify: impl FnOnce(&mut Vec<Page>)) -> Verdict {
     let mut record = record.clone();
     let pages = record.pages.as_mut().unwrap();
     falsify(pages);
@@ -83,22 +88,27 @@ pub(super) fn falsified(record: &Record, falsify: impl FnOnce(&mut Vec<Page>)) -
     promises::check(&record)
 }
 
-/// The same page for another incident, some seconds later.
-fn another(page: &Page, later: i64) -> Page {
-    let mut other = Page { at_ms: page.at_ms.saturating_add_signed(1000 * later), ..page.clone() };
-    other.labels.insert("incident".into(), "1".into());
-    other
-}
-
 #[test]
 fn an_incident_pages_and_resolves_while_other_sites_come_and_go() {
     for by in BY {
         let record = story(ERRORS, by, &[(0, 50..70)], &[away(3, 35..68), away(4, 60..130), failover(72)]);
         assert_pages(&record, &[(true, 53..58), (false, 75..82)]);
-        find(&falsified(&record, Vec::clear), Promise::PageInTime, Late);
-        find(&falsified(&record, |pages| pages[1].at_ms += 8000), Promise::PageResolves, Late);
-        find(&falsified(&record, |pages| pages[1].at_ms += 50_000), Promise::PageResolves, Wrong);
     }
+}
+
+#[test]
+fn a_pager_that_does_not_follow_the_incidents_is_caught() {
+    let record = story(ERRORS, BY[0], &[(0, 40..60)], &[end_at(90)]);
+    let says = |promise, severity, why: &str, falsify: &dyn Fn(&mut Vec<Page>)| {
+        assert!(find(&falsified(&record, falsify), promise, severity).evidence.contains(why));
+    };
+    let later = |page: &Page| Page { at_ms: page.at_ms + 30_000, ..page.clone() };
+    says(Promise::OnePage, Late, "nobody was paged", &Vec::clear);
+    says(Promise::OnePage, Late, "nobody was paged", &|pages| pages[0].at_ms += 5000);
+    says(Promise::OnePage, Wrong, "its page stayed open", &|pages| pages[1].at_ms += 5000);
+    says(Promise::OnePage, Wrong, "no change had opened it", &|pages| pages[0].epoch -= 1);
+    says(Promise::OnePage, Wrong, "again after it had resolved", &|pages| pages.push(later(&pages[0])));
+    says(Promise::IncidentLasts, Wrong, "no change had ended it", &|pages| pages[1].epoch = pages[0].epoch);
 }
 
 #[test]
@@ -107,7 +117,6 @@ fn a_wait_goes_on_while_sites_come_and_go() {
         let absences = [away(2, 35..75), away(3, 70..82), away(4, 78..150)];
         let record = story(&format!("{ERRORS}, for = '25s'"), by, &[(0, 50..120)], &absences);
         assert_pages(&record, &[(true, 78..91), (false, 124..136)]);
-        find(&falsified(&record, |pages| pages[0].at_ms += 30_000), Promise::PageInTime, Wrong);
     }
 }
 
@@ -117,15 +126,16 @@ fn a_rule_that_stops_answering_is_caught_though_nobody_listened_to_the_pager() {
     for by in BY {
         let absences = [away(2, 35..65), away(3, 60..90), away(4, 85..115), away(2, 110..150)];
         let mut record = story(&format!("{ERRORS}, for = '25s'"), by, &[(0, 50..120)], &absences);
-        record.take_changes_for_pages();
         assert_pages(&record, &[(true, 78..91), (false, 124..136)]);
+        (record.pages, record.hearing) = (None, None);
         assert_eq!(promises::check(&record).broken, []);
         assert_eq!(Silences::of(&record).broken(&record), []);
 
-        for (silent_from, promise) in [(100, Promise::PageResolves), (70, Promise::PageInTime)] {
+        // A site that leaves as a key begins to fail may explain that, so its page is not owed for certain.
+        let silences = [(100, Promise::PageResolves), (70, Promise::PageInTime)];
+        for (silent_from, promise) in silences.into_iter().take(if by == BY[0] { 2 } else { 1 }) {
             let silent_ms = record.from_ms + 1000 * (silent_from - 33);
             record.sightings.retain(|seen| seen.at_ms < silent_ms);
-            record.take_changes_for_pages();
             find(&promises::check(&record), promise, Wrong);
             let longest_ms = Silences::of(&record).longest_ms(&(silent_ms..u64::MAX));
             assert_eq!(longest_ms["errors"], record.until_ms - silent_ms);
@@ -138,18 +148,6 @@ fn a_failing_site_that_goes_dark_holds_its_page_through_a_failover() {
     for by in BY {
         let record = story(ERRORS, by, &[(0, 50..110)], &[away(4, 35..140), away(0, 70..100), failover(85)]);
         assert_pages(&record, &[(true, 53..58), (false, 115..122)]);
-        for dark in [25, 35] {
-            let ended =
-                |first: &Page| Page { at_ms: first.at_ms + 1000 * dark, is_firing: false, ..first.clone() };
-            find(&falsified(&record, |pages| pages[1] = ended(&pages[0])), Promise::IncidentLasts, Wrong);
-        }
-        // It pages again, in place of the first, as the site returns.
-        let repeated = falsified(&record, |pages| {
-            let again = Page { epoch: pages[1].epoch - 1, ..another(&pages[0], 48) };
-            let replaced = Page { labels: pages[0].labels.clone(), is_firing: false, ..again.clone() };
-            *pages = vec![pages[0].clone(), again, replaced, another(&pages[1], 0)];
-        });
-        assert!(find(&repeated, Promise::OnePage, Wrong).evidence.contains("a failure that had paged"));
     }
 }
 
@@ -158,10 +156,6 @@ fn a_failure_elsewhere_pages_while_the_first_waits_for_its_site() {
     for by in BY {
         let record = story(ERRORS, by, &[(0, 50..80), (1, 100..120)], &[away(0, 70..150)]);
         assert_pages(&record, &[(true, 54..59), (true, 103..108), (false, 103..108), (false, 150..160)]);
-        let swallowed = falsified(&record, |pages| {
-            *pages = vec![pages[0].clone(), Page { labels: pages[0].labels.clone(), ..pages[3].clone() }];
-        });
-        assert!(find(&swallowed, Promise::PageInTime, Wrong).evidence.contains("failed anew"));
     }
 }
 
@@ -169,8 +163,6 @@ fn a_failure_elsewhere_pages_while_the_first_waits_for_its_site() {
 fn a_total_that_lacks_two_sites_pages_only_after_two_minutes() {
     let record = story(OUTAGE, BY[0], &[], &[away(3, 50..200), away(4, 50..200)]);
     assert_pages(&record, &[(true, 160..181), (false, 200..210)]);
-    find(&falsified(&record, |pages| pages[0].at_ms -= 100_000), Promise::NoFalsePage, Wrong);
-    find(&falsified(&record, Vec::clear), Promise::PageInTime, Wrong);
 }
 
 #[test]

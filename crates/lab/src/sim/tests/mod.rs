@@ -6,7 +6,7 @@ mod incidents;
 mod kinds;
 mod narrowed;
 mod overload;
-mod parted;
+mod paging;
 mod planted;
 mod rolling;
 mod saved;

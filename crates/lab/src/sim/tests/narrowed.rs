@@ -45,7 +45,9 @@ fn a_false_page_is_wrong_although_the_whole_fleet_is_an_hour_ahead() {
     let plan = Plan { episodes, boot_ms: 0, ..flood("") };
     assert!(sound(&plan).wrong_time.is_some());
     let page_sooner = |record: &mut Record| {
-        record.pages.iter_mut().flatten().rfind(|page| page.is_firing).unwrap().at_ms -= 15_000;
+        let last = record.sightings.iter().filter_map(|seen| Some(seen.status.incident.as_ref()?.id)).max();
+        let incidents = record.sightings.iter_mut().filter_map(|seen| seen.status.incident.as_mut());
+        incidents.filter(|it| Some(it.id) == last).for_each(|it| it.started_at_unix_ms -= 15_000);
     };
     find(&judge(World::new(&plan, None), page_sooner).verdict, Promise::NoFalsePage, Wrong);
 }

@@ -1,11 +1,11 @@
 //! The score against the whole truth names each way in which a page can fail on-call.
 
-use super::incidents::{BY, ERRORS, story};
+use super::incidents::{BY, ERRORS, end_at, story};
 use crate::promises::{self, Mark, Page};
 
 #[test]
 fn each_fault_of_a_page_gets_its_mark() {
-    let record = story(ERRORS, BY[1], &[(0, 40..70)], &[super::parted::end_at(130)]);
+    let record = story(ERRORS, BY[1], &[(0, 40..70)], &[end_at(130)]);
     let [opens, ends] = <[Page; 2]>::try_from(record.pages.clone().unwrap()).unwrap();
     let page = |id: &str, from: u64, until: u64| {
         [(&opens, from), (&ends, until)].map(|(page, second)| {

@@ -1,0 +1,87 @@
+"""When a page may part from its status, by the rules of docs/paging.md.
+
+A status leaves out a site on maintenance, and the records that a site missed while it restarted. A page fills both in.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import options
+import workload
+from record import PROMISE_MS, TICK_MS
+
+UNSEEN_FOR_MS = 120_000
+Outage = dict[str, Any]
+
+
+def sums_of(alert: Any, tick: int, sites: frozenset[str]) -> list[Any]:
+    truth = alert.truth
+    return list(truth.requests(sites, alert.customer).get(tick, (0, 0)) if alert.name in truth.option_rules else truth.sums(tick, sites))
+
+
+def value_of(alert: Any, sums: list[Any]) -> Any:
+    return alert.rule.value_of(*sums) if alert.name in alert.truth.option_rules else workload.value_of(alert.rule, sums)
+
+
+def first_tick_unsettled(alert: Any, status: dict[str, Any], deadline: int) -> int:
+    """From this tick to the status's cut, the true value over all sites has never been on the status's side for `deadline` ticks on end."""
+    tick = cut = int(status["cut_tick"])
+    first, is_held = cut - deadline, status["status"] == "SAFE"
+    if alert.rule.recover_at is None:
+        return first
+    while tick >= max(first, status["incident"]["started_at_unix_ms"] // TICK_MS if is_held else 0):
+        value = alert.value(tick)
+        if options.is_beyond(alert.rule, value, is_firing=True) and (is_held or not options.is_beyond(alert.rule, value)):
+            first = tick - deadline
+        tick -= 1
+    return first
+
+
+def lacks(alert: Any, tick: int, until_ms: float) -> Iterator[tuple[Outage, bool, float]]:
+    """Each outage that only a page fills in at a tick: whether its site is away on maintenance, and the largest part of the window that it lacks."""
+    truth, start = alert.truth, tick * TICK_MS
+    for it in truth.outages("site", start - truth.window_ms - PROMISE_MS, until_ms):
+        if it["node"] not in alert.sites:
+            continue
+        if start <= min(it["back"], it["began"] + UNSEEN_FOR_MS) and truth.may_be_in_maintenance(it["node"], it["began"], it["down"]):
+            yield it, True, 1
+        if it["up"] <= until_ms and not it["how"].startswith(("cut", "pause")):
+            # The hole grows until the site's first batch.
+            lacked_ms = min(start, it["back"] + PROMISE_MS) - max(it["began"] - truth.lease_ms, start - truth.window_ms)
+            yield it, False, min(1, max(0, lacked_ms / truth.window_ms))
+
+
+def absences(alert: Any, status: dict[str, Any]) -> Iterator[tuple[int, list[tuple[Outage, bool, float]]]]:
+    """The ticks at which such outages can have kept the page of this status from following it, each with those.
+
+    From the last of those, the page has its rule's own deadline to follow the status. It does not run while the value
+    is between `recover_at` and the limit, where nothing fires or recovers.
+    """
+    cut, deadline = status["cut_tick"], alert.deadline_ms(fires=status["status"] != "SAFE") // TICK_MS
+    for tick in range(cut, first_tick_unsettled(alert, status, deadline) - 1, -1):
+        # A cut leaves out a site that went before it could answer.
+        if lacking := list(lacks(alert, tick, status["changed_at_unix_ms"] if tick == cut else (tick + 1) * TICK_MS)):
+            yield tick, lacking
+
+
+def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
+    """Whether at such a tick the seen value was on the status's side, and the rules kept the page on the other."""
+    is_open = status["status"] == "SAFE"
+
+    def suits_the_page(sums: list[Any]) -> bool:
+        return bool(options.is_beyond(alert.rule, value_of(alert, sums), is_firing=is_open) == is_open)
+
+    for tick, lacking in absences(alert, status):
+        first, last = min(it["began"] for it, _, _ in lacking) - alert.truth.lease_ms, max(it["down"] for it, _, _ in lacking)
+        for away in {frozenset(it["node"] for it, is_away, _ in lacking if is_away), frozenset()}:
+            if suits_the_page(seen := sums_of(alert, tick, alert.sites - away)):
+                continue
+            parts = {it["node"]: part for it, is_away, part in lacking if is_away == (it["node"] in away)}
+            for then in range(int(first) // TICK_MS, int(last) // TICK_MS + 1):
+                words = {site: sums_of(alert, then, frozenset([site])) for site in parts}
+                filled = [own + sum(round(part * words[site][nth]) for site, part in parts.items()) for nth, own in enumerate(seen)]
+                # Rules 3 and 6: just before the sites left, the value was on the page's side only with them.
+                was_theirs = suits_the_page(sums_of(alert, then, alert.sites)) and not suits_the_page(sums_of(alert, then, alert.sites - set(parts)))
+                if suits_the_page(filled) or was_theirs:
+                    return True
+    return False
