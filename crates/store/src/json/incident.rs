@@ -20,11 +20,10 @@ pub enum IncidentState {
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// It is going on.
+    #[serde(alias = "unknown")]
     Open,
     /// The data at hand are back, and it stays open for the sites in `waiting_for`.
     Held,
-    /// The store has been restored, so it may have ended since. It stays open until that is known.
-    Unknown,
     /// It is over.
     Ended,
 }

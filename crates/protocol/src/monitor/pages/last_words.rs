@@ -185,9 +185,11 @@ impl LastWords {
             word.sums.get(key).is_none_or(|own| !matches!(rule.condition.judge(own), Finding::Across(_)))
         };
         let floors = old.into_iter().flat_map(|it| it.floors.iter()).filter(|(key, _)| says_more(*key));
-        let floors: Rows<f64> = floors.filter(|(key, _)| old.is_some_and(|it| it.sums.get(*key).is_none())).collect();
+        let floors: Rows<f64> =
+            floors.filter(|(key, _)| old.is_some_and(|it| it.sums.get(*key).is_none())).collect();
         word.sums = word.sums.iter().filter(|(key, _)| floors.get(*key).is_none()).collect();
-        word.floors = word.floors.iter().filter(|(key, _)| floors.get(*key).is_none()).chain(floors.iter()).collect();
+        word.floors =
+            word.floors.iter().filter(|(key, _)| floors.get(*key).is_none()).chain(floors.iter()).collect();
         let only_before =
             old.into_iter().flat_map(|it| it.sums.iter()).filter(|(key, _)| word.sums.get(*key).is_none());
         let fill = |(key, own): (KeyId, &[i128])| {

@@ -1,6 +1,6 @@
 //! The rules for pages: when an incident opens, is held and ends while some sites cannot be seen.
 //!
-//! docs/reference/pages.md gives them by example. A site is *unseen* for an alert while it is missing, has a hole that is still
+//! docs/paging.md gives them by example. A site is *unseen* for an alert while it is missing, has a hole that is still
 //! growing, or has turned the key away. The *seen* value is exact over the records at hand.
 //!
 //! 1. The *filled* value adds each site's *last word*, for the part of each window that the site does not cover.
