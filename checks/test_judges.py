@@ -38,14 +38,16 @@ def complaints(side, words):
     return sum(1 for _, complaint in judge_options.each_group_and_partial_finding_is_paged(record, truth) if complaint)
 
 
-def is_explained(side, their_errors, cut=1050, has_leave=True):
-    """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s to 400 s."""
+def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None):
+    """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s until it is back."""
     errors = {"a": 40 if side == "FIRING" else 0, "b": their_errors}
+    later = errors if errors_after is None else errors | {"b": errors_after}
     truth = SimpleNamespace(
         option_rules={"errors"},
         lease_ms=1000,
-        requests=lambda sites, _: dict.fromkeys(range(900, 2400), (100, sum(errors[it] for it in sites))),
-        outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000}] if 100_000 <= end and start <= 400_000 else [],
+        window_ms=10_000,
+        requests=lambda sites, _: {tick: (100 * len(sites), sum((errors if tick <= 1000 else later)[it] for it in sites)) for tick in range(900, 2400)},
+        outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000, "up": back, "back": back, "how": how}] if 100_000 <= end and start <= back else [],
         may_be_in_maintenance=lambda *_: has_leave,
     )
     alert = SimpleNamespace(name="errors", truth=truth, rule=options.Rule(), customer=None, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
@@ -60,6 +62,13 @@ class Maintenance(unittest.TestCase):
             self.assertFalse(is_explained(side, other))
             self.assertFalse(is_explained(side, explaining, has_leave=False))
             self.assertFalse(is_explained(side, explaining, cut=2240))
+
+    def test_a_restart_is_filled_in_until_it_has_left_the_window_and_a_partition_is_not(self):
+        def explains(**more):
+            """Site b fails until it restarts, which takes 5 s."""
+            return is_explained("SAFE", 100, has_leave=False, back=105_000, errors_after=0, **more)
+
+        self.assertEqual([explains(cut=1080), explains(cut=1080, how="cut from coordinator"), explains(cut=1250)], [True, False, False])
 
     def test_a_pages_deadline_stands_still_only_between_recover_at_and_the_limit(self):
         rule = SimpleNamespace(limit=0.25, recover_at=0.125, side="above")

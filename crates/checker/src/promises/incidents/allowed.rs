@@ -217,10 +217,8 @@ impl Incidents<'_> {
         let may_be_back = |own: &Vec<Held>| own.iter().any(|it| it.is_at_hand());
         let is_low = self.values().is_low_total(self.alert, look.tick);
         match lean {
-            Lean::Across if is_low.must && (all.len() < awaited.len() || all.iter().any(is_back)) => false,
-            Lean::NotAcross if is_low.may && (all.len() < awaited.len() || all.iter().any(may_be_back)) => {
-                true
-            }
+            Lean::Across if is_low && (all.len() < awaited.len() || all.iter().any(is_back)) => false,
+            Lean::NotAcross if is_low && (all.len() < awaited.len() || all.iter().any(may_be_back)) => true,
             _ => self.may_fill(
                 &Look { without: awaited, ..look.clone() },
                 Standing::Open(span.first_opening.clone()),

@@ -297,7 +297,7 @@ impl Site {
 }
 
 /// The tick by which a finding must have been made and stored, if its cause came at an instant.
-fn decided(case: &Case, since_ms: u64) -> u64 {
+pub(super) fn decided(case: &Case, since_ms: u64) -> u64 {
     let grace_ms = case.grace_ticks() * TICK_MS;
     let put_off = |due_ms: u64, fault: &FaultSpan| match fault.kind {
         _ if !fault.touches(since_ms, due_ms) => due_ms,

@@ -276,13 +276,13 @@ impl Values<'_> {
         let up_to = |end: u64| by_window(&[Hole { ticks: 0..end, part: 1.0, is_lost: true }]);
         let (dropped, mut all) = (self.is_dropped(site, departure, look), Vec::new());
         let is_low = self.is_low_total(alert, tick);
-        let halved = if is_low.may { self.has_halved(alert, departure, look) } else { Odds::NEVER };
+        let halved = if is_low { self.has_halved(alert, departure, look) } else { Odds::NEVER };
         all.extend((dropped.may || halved.may).then(|| up_to(0)));
-        if dropped.must || is_low.must && halved.must {
+        if dropped.must || halved.must {
             return all;
         }
         let left = standing.has_seen_leave(departure);
-        let lasts = Odds { may: left.may && !is_low.must, must: left.must && !is_low.may };
+        let lasts = if is_low { Odds::NEVER } else { left };
         let run_out = if sight.is_unseen() { self.has_run_out(site, departure, look) } else { Odds::NEVER };
         let is_still_whole = lasts.may || !run_out.must;
         let may_run_out = !lasts.must && run_out.may;
@@ -366,11 +366,10 @@ impl Values<'_> {
         Odds { must: odds.must && !self.may_start_again(site, departure, look), ..odds }
     }
 
-    /// Whether an alert is of a total that fires `below`. It is if it is across with no records, and may be if its rule remembers silent keys.
-    pub fn is_low_total(&self, alert: &Alert, tick: u64) -> Odds {
-        let (oracle, none) = (self.case.oracle, vec![0; self.case.oracle.rule.windows.len()]);
-        let must = Side::of_key(oracle, alert.key, tick, &none).across == Some(true);
-        Odds { may: must || Side::rests_on_memory(oracle.rule, &none), must }
+    /// Whether an alert is of a total that fires `below`: one that is across with no records.
+    pub fn is_low_total(&self, alert: &Alert, tick: u64) -> bool {
+        let none = vec![0; self.case.oracle.rule.windows.len()];
+        Side::of_key(self.case.oracle, alert.key, tick, &none).across == Some(true)
     }
 
     /// Whether the total of the sites that are complete has halved since a site left, having been half of the whole.

@@ -98,10 +98,10 @@ impl<'a> Values<'a> {
         self.reported_ms.get_or_init(|| inferred::reported_ms(self.case))
     }
 
-    /// Any finding of a tick. It is made after that has ended, and by the rule's deadline.
+    /// Any finding of a tick. It is made after that has ended, and by the rule's deadline unless a fault puts that off.
     pub fn look(&self, run: Run, tick: u64) -> Look<'static> {
-        let made_ms =
-            Tick(tick).end_ms().saturating_sub(SLACK_MS)..Tick(tick + self.case.grace_ticks()).end_ms();
+        let made_ms = Tick(tick).end_ms().saturating_sub(SLACK_MS)
+            ..Tick(departures::decided(self.case, Tick(tick).end_ms()).max(tick + 1)).end_ms();
         Look { run, tick, made_ms, absent: None, without: &[] }
     }
 

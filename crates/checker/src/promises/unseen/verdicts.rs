@@ -57,8 +57,8 @@ impl Values<'_> {
         {
             return Odds::NEVER;
         }
-        // Nobody asks about a calm key as a site that is at hand gets a hole, so that is left to the key's first cut.
-        let is_asked_later = held.is_at_hand() && self.is_low_total(alert, look.tick).may;
+        // Nobody asks about a calm key as a site that is at hand loses input or gets a hole, so that is left to the key's first cut.
+        let is_asked_later = matches!(sight, Sight::AtHand(holes) if self.is_low_total(alert, look.tick) || holes.iter().any(|it| it.is_lost));
         if is_asked_later || self.may_start_again(site, departure, look) {
             return Odds { may: true, must: false };
         }
@@ -67,7 +67,7 @@ impl Values<'_> {
             let may_be_over = run_out.may
                 || dropped.may
                 || self.may_outgrow_a_floor(alert, departure, look)
-                || self.is_low_total(alert, look.tick).may && self.has_halved(alert, departure, look).may;
+                || self.is_low_total(alert, look.tick) && self.has_halved(alert, departure, look).may;
             matches!(standing, Standing::Calm) && sight.is_unseen() && !may_be_over
         };
         Odds { may: may.contains(&look.tick), must: must.contains(&look.tick) && is_sure() }
@@ -172,8 +172,7 @@ impl Values<'_> {
             && before.clone().any(|tick| with(tick, Lean::NotBack));
         let must = may
             && left.must
-            && !since_opening(&asked)
-                .any(|tick| without(tick, Lean::Failing) || without(tick, Lean::FewAndFailing))
+            && !since_opening(&asked).any(|tick| without(tick, Lean::Failing))
             && !since_opening(&before).any(|tick| with(tick, Lean::NotFailing));
         Odds { may, must }
     }
