@@ -341,7 +341,7 @@ impl<'a> Case<'a> {
             let is_new_term = Epoch(own.status.epoch).term() != Epoch(status.epoch).term();
             own.status.epoch > status.epoch
                 && (self.definition.is_redefined_between(status.rules_version, own.status.rules_version)
-                    || is_new_term && self.has_rollback(status.changed_at_unix_ms, own.at_ms))
+                    || is_new_term && self.has_restore(status.changed_at_unix_ms, own.at_ms))
         };
         self.sightings.iter().find(ends_it).map(|own| own.at_ms)
     }
