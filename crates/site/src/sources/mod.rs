@@ -231,7 +231,7 @@ impl Sources {
             self.note_news();
         }
         if let Some(lost_ticks) = lost_ticks {
-            self.note_loss(id, tick - lost_ticks.max(1), tick);
+            self.note_loss(self.loser(id), tick - lost_ticks.max(1), tick);
         }
     }
 

@@ -77,6 +77,14 @@ impl Sources {
         names.flat_map(|name| self.namesakes(name)).filter(move |(name, _)| *name != listed)
     }
 
+    /// The entry whose share a process's loss has. One that has just restarted has brought no records yet, and has not been
+    /// joined with its predecessor.
+    pub(super) fn loser(&self, id: u64) -> u64 {
+        let Some((listed, own)) = self.by_name.iter().find(|(_, it)| it.id == id) else { return id };
+        let former = self.siblings(listed).map(|(_, it)| it).filter(|it| is_successor(it, own));
+        former.max_by_key(|it| it.heard).map_or(id, |it| it.id)
+    }
+
     /// Joins each silent source with its successor, if it has one.
     pub(super) fn find_successors(&mut self, tick: Tick) {
         let silent = self

@@ -299,6 +299,7 @@ async fn a_tail_whose_batch_is_stuck_is_down_until_it_has_caught_up() {
         };
         wait_until(state, PATIENCE, is_so).await.unwrap();
     };
+    fs::write(cluster.dir().join("access.log"), "").unwrap();
     let tail = start_tail(&cluster);
     until("up").await;
     disk::begin(&cluster, "stall");
