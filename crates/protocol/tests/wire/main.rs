@@ -104,6 +104,18 @@ fn a_sites_later_starts_follow_the_released_bytes_and_pass_a_standby() {
 }
 
 #[test]
+fn a_link_names_the_fleet_only_when_that_changes() {
+    let report = |fleet| {
+        let mut report = examples::report_with_an_edition();
+        report.witnessed.fleet = safezone_protocol::FleetId(fleet);
+        report
+    };
+    let (released, named) = (send([0; 3].map(report)), send([u64::MAX, u64::MAX, 7].map(report)));
+    assert!(named[0].starts_with(&released[0]) && named[0] != released[0]);
+    assert!(named[1] == released[1] && named[2] != released[2]);
+}
+
+#[test]
 fn the_sizes_of_gaps_follow_the_released_bytes() {
     use safezone_protocol::{Gap, Gaps, Part};
     let with = |gap: Gap| {
