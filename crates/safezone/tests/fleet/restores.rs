@@ -180,7 +180,8 @@ async fn a_lost_store_is_not_saved_before_any_site_has_reached_it() {
     [Node::Site(0), Node::Site(1), COORDINATOR].into_iter().for_each(|node| cluster[node].kill());
     fs::remove_file(data.join("store.redb")).unwrap();
     cluster.spawn(COORDINATOR).unwrap();
-    until(&cluster, "busy", "status", "UNCERTAIN").await;
+    let has_rules = async || cluster.get(COORDINATOR, "/v1/config").await.filter(|it| it["source"] == BUSY);
+    wait_until("the new store has its rules", PATIENCE, has_rules).await.unwrap();
     let refusal =
         refusal_of(&cluster, &["store", "save", &cluster.dir().join("saved").display().to_string()]);
     assert!(refusal.contains("the store lacks edits"), "{refusal}");
@@ -200,12 +201,20 @@ async fn incidents(cluster: &Cluster, state: &str) -> Vec<u64> {
     list["incidents"].as_array().unwrap().iter().map(|it| it["id"].as_u64().unwrap()).collect()
 }
 
+/// Its page may come after its FIRING, if a site has only just returned.
+async fn incident_of_the_key(cluster: &Cluster) -> u64 {
+    let look = async || {
+        cluster.get(COORDINATOR, "/v1/rules/r/group?k=a").await.filter(|it| it["status"] == "FIRING")
+    };
+    wait_until("the key pages", PATIENCE, async || look().await?["incident"]["id"].as_u64()).await.unwrap()
+}
+
 /// A cluster with one key that fires, and a copy of its store from then. A restart since has repeated nothing.
 async fn with_a_backup_of_an_incident() -> (Cluster, u64, impl Fn()) {
     let rules = "fields.k.type = 'string'\n[[rule]]\nname = 'r'\nvalue = 'count()'\nby = ['k']\nabove = 0";
     let mut cluster = Cluster::start(Spec::new(BINARY, rules, 2)).await.unwrap();
     send(&cluster, 0, json!([{"k": "a"}])).await;
-    let id = until(&cluster, "r/group?k=a", "status", "FIRING").await["incident"]["id"].as_u64().unwrap();
+    let id = incident_of_the_key(&cluster).await;
     let (store, backup) = (cluster[COORDINATOR].entry.data.join("store.redb"), cluster.dir().join("backup"));
     cluster[COORDINATOR].kill();
     fs::copy(&store, &backup).unwrap();
@@ -232,7 +241,7 @@ async fn a_backups_incident_has_ended_before_any_site_is_heard_and_what_is_acros
     assert_eq!(events.header("Last-Event-ID", old).send().await.unwrap().status(), 410);
 
     sites.into_iter().for_each(|site| cluster.spawn(site).unwrap());
-    let new = until(&cluster, "r/group?k=a", "status", "FIRING").await["incident"]["id"].as_u64().unwrap();
+    let new = incident_of_the_key(&cluster).await;
     assert!(new > old);
     assert_eq!((incidents(&cluster, "open").await, &served(&cluster).await["fleet"]), (vec![new], &fleet));
 }
@@ -252,8 +261,7 @@ async fn a_fleet_keeps_its_id_through_the_loss_of_its_coordinators_disk_and_a_fo
             cluster.wipe(COORDINATOR).unwrap()
         }
         cluster.restart(COORDINATOR).await.unwrap();
-        let status = until(&cluster, "r/group?k=a", "status", "FIRING").await;
-        let new = status["incident"]["id"].as_u64().unwrap();
+        let new = incident_of_the_key(&cluster).await;
         assert!(new > std::mem::replace(&mut id, new));
         let has_noted = async || Some(served(&cluster).await).filter(|it| it["epoch"].as_u64() >= Some(new));
         let noted = wait_until("the coordinator has noted that", PATIENCE, has_noted).await.unwrap();
