@@ -27,8 +27,10 @@ use crate::{capacity, unmatched};
 ))]
 pub async fn running(State(api): Shared) -> Answer<RunningConfig> {
     api.replica.confirm().await?;
-    let Stored { rules: Rules { version, set }, lineage, .. } = api.replica.store.stored();
-    let (source, store_behind) = (set.file().source().to_owned(), lineage.lost.is_some());
+    let stored = api.replica.store.stored();
+    let store_behind = stored.lacks_an_edit(api.remembered);
+    let Stored { rules: Rules { version, set }, .. } = stored;
+    let source = set.file().source().to_owned();
     Ok(Json(RunningConfig { version, source, switches: switches(&set), store_behind }))
 }
 

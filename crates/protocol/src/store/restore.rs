@@ -62,6 +62,12 @@ impl Stored {
             && teaches()
     }
 
+    /// Whether it is unconfirmed, or will be once a coordinator that remembers this has claimed it.
+    pub fn lacks_an_edit(&self, remembered: Recollection) -> bool {
+        let lacks_that = || remembered.edition.is_some_and(|(_, it)| self.whole_lineage().lacks(it));
+        !self.is_confirmed() || (self.is_behind(remembered) && lacks_that())
+    }
+
     /// Makes it what a claim of `term` is to store. True if that begins a generation.
     pub fn prepare_claim(&mut self, term: Term, recall: &Recall) -> bool {
         let mut lineage = Arc::unwrap_or_clone(self.whole_lineage());
