@@ -68,22 +68,9 @@ impl OwnLimits {
         if self.condition == *condition {
             return self.clone();
         }
-        Arc::new(Self::of_numbers(condition, self.numbers()))
-    }
-
-    pub fn of_numbers(condition: &Condition, numbers: impl Iterator<Item = (KeyId, f64)>) -> Self {
         let mut limits = Self::new(condition);
-        numbers.for_each(|(id, number)| limits.set_number(id, Some(number)));
-        limits
-    }
-
-    /// Each key's limit, in no useful order.
-    pub fn numbers(&self) -> impl Iterator<Item = (KeyId, f64)> {
-        self.by_id.iter().map(|(id, tier)| (*id, tier.own.limit.threshold()))
-    }
-
-    pub fn len(&self) -> usize {
-        self.by_id.len
+        self.by_id.iter().for_each(|(id, tier)| limits.set_number(*id, Some(tier.own.limit.threshold())));
+        Arc::new(limits)
     }
 
     /// Equal for two that have the same keys and limits. It leaves out `recover_at`, which no floor is under.

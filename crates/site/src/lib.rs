@@ -23,7 +23,6 @@ mod inbox;
 mod intake;
 mod keys;
 mod known_rules;
-mod limits_file;
 mod log;
 mod membership;
 mod memory;

@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex};
 
 use safezone_protocol::clock::SiteClock;
 use safezone_protocol::site::Boot;
-use safezone_protocol::site::FollowedLimits;
 use safezone_protocol::{Caveat, GroupSums, MachineTime, Now, SealedTick, Tick};
 use safezone_rules::{Rule, RuleSet};
 use tokio::sync::Notify;
@@ -32,8 +31,6 @@ pub struct Shared {
     /// For each keyed rule by name, the groups that were last sealed.
     pub sealed_groups: Mutex<BTreeMap<String, SealedGroups>>,
     pub silent_keys: Mutex<SilentKeys>,
-    /// What the writer is to save, and a new uplink to begin with.
-    pub limits: Mutex<Arc<FollowedLimits>>,
     /// Why the disk takes no batches, while that is so.
     pub fault: Mutex<Option<String>>,
     pub intake: Mutex<Intake>,
@@ -95,7 +92,6 @@ impl Shared {
             sealed,
             sealed_groups: Mutex::default(),
             silent_keys: Mutex::default(),
-            limits: Mutex::default(),
             fault,
             intake,
             metrics,

@@ -86,7 +86,6 @@ pub async fn run(shared: Arc<Shared>, membership: &Membership, dialers: impl Fn(
             explainer: Explainer::new(Arc::clone(&shared)),
             edition,
         };
-        uplink.site.recall_limits(Arc::clone(&lock(&shared.limits)));
         let mut event = None;
         while let Some(pause) = uplink.turn(event) {
             if uplink.seed == Seed::Checked
@@ -288,7 +287,6 @@ impl Uplink {
                     self.shared.inbox.ask(|requests| requests.edition = Some(edition))
                 }
                 Output::SaveEpoch(epoch) => self.shared.inbox.ask(|requests| requests.witnessed = epoch),
-                Output::SaveLimits(limits) => *lock(&self.shared.limits) = limits,
                 Output::Heard(process) => self.shared.inbox.ask(|requests| requests.heard = Some(process)),
                 Output::NoteLoss(tick) => {
                     self.shared.inbox.ask(|requests| requests.lost_through = Some(tick))

@@ -87,7 +87,6 @@ struct Log {
     term: Term,
     edition: Option<Edition>,
     witnessed: Witnessed,
-    limits: Arc<safezone_protocol::site::FollowedLimits>,
     rules: Arc<RuleSet>,
     /// It is turned into bytes only if a restart reads it.
     checkpoint: Option<Window>,
@@ -240,7 +239,6 @@ impl SiteHost {
             Some(_) => self.log.later_starts.push(Start { tick, position }),
         }
         machine.set_bounds(outside.plan.bounds);
-        machine.recall_limits(self.log.limits.clone());
         while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
             self.log.seal(sealed.tick, self.node, outside);
             machine.handle_sealed(now, sealed);
@@ -288,7 +286,6 @@ impl SiteHost {
             Disk::Intact => Vec::new(),
             Disk::Empty => std::mem::replace(&mut self.log, Log::new(outside)).entries,
             Disk::Old(age_ms) => {
-                self.log.limits = Arc::default();
                 self.log.sealed = Tick::at(outside.agenda.now_ms - age_ms);
                 self.log.lost_through = self.log.lost_through.filter(|tick| *tick <= self.log.sealed);
                 self.log.unheard_start.take_if(|start| start.tick > self.log.sealed);
@@ -470,7 +467,6 @@ impl SiteHost {
                 Output::SaveTerm(term) => self.log.term = term,
                 Output::SaveEdition(edition) => self.log.edition = Some(edition),
                 Output::SaveEpoch(epoch) => self.log.witnessed = epoch,
-                Output::SaveLimits(limits) => self.log.limits = limits,
                 Output::Heard(process) => {
                     (self.log.unheard_start, self.log.later_starts) = Default::default();
                     self.log.last_heard = Some(process);
@@ -577,7 +573,6 @@ impl Log {
             term: Term(0),
             edition: None,
             witnessed: Witnessed::default(),
-            limits: Arc::default(),
             rules,
             checkpoint: None,
         }

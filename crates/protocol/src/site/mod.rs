@@ -22,7 +22,6 @@ use std::sync::Arc;
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use self::history::History;
-pub use self::ledger::FollowedLimits;
 use self::ledger::{Ledgers, Urgency};
 use self::links::Links;
 use self::plan::SitePlan;
@@ -84,8 +83,6 @@ pub enum Output {
     SaveEdition(Edition),
     /// The same for an epoch.
     SaveEpoch(Witnessed),
-    /// Save these for the next process's [`Site::recall_limits`]. Nothing waits for it.
-    SaveLimits(Arc<FollowedLimits>),
     /// A leader has checked the log. Forget the starts that were saved for the next [`Boot`], and save
     /// this process for [`Boot::last_heard`].
     Heard(Predecessor),
@@ -191,11 +188,6 @@ impl Site {
     /// Replaces the default bounds, which must be those of the coordinators. Call it before anything else.
     pub fn set_bounds(&mut self, bounds: Bounds) {
         self.ledgers.bounds = bounds;
-    }
-
-    /// Gives it what the last [`Output::SaveLimits`] saved. Call it before any message.
-    pub fn recall_limits(&mut self, limits: Arc<FollowedLimits>) {
-        self.ledgers.saved_limits = limits;
     }
 
     /// Has these check keyed rules side by side.
@@ -383,9 +375,6 @@ impl Site {
                 self.ledgers.handle_order(None, &self.plan.rules, order);
             } else {
                 self.ledgers.handle_overtaken(&self.plan.rules, order);
-            }
-            if order.replaces_edition {
-                self.outputs.extend(self.ledgers.take_limits_to_save().map(Output::SaveLimits));
             }
             self.advance_streams(now);
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));

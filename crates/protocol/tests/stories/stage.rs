@@ -194,7 +194,6 @@ pub struct Stage {
     pub remembering: Vec<u8>,
     /// What those hold.
     served: Recollection,
-    limits: [Arc<site::FollowedLimits>; 3],
     /// The name of each site's log.
     pub logs: [LogId; 3],
     /// The most that a coordinator has done for one report, and in one step.
@@ -307,7 +306,6 @@ impl Stage {
             editions: Default::default(),
             remembering: Vec::new(),
             served: Recollection::default(),
-            limits: Default::default(),
             logs: [LogId(7); 3],
             work_of_report: Work::default(),
             work_of_step: Work::default(),
@@ -459,7 +457,6 @@ impl Stage {
             term: self.store.term,
             rules: self.store.rules.set.clone(),
         });
-        self.sites[site].recall_limits(self.limits[site].clone());
         let now = self.now();
         (1..=30).rev().filter(|_| replays).for_each(|age| self.seal_at(site..=site, now, now.tick() - age));
         self.redial(site);
@@ -763,9 +760,6 @@ impl Stage {
                 }
                 if let site::Output::SaveEdition(edition) = output {
                     self.editions[site] = Some(edition);
-                }
-                if let site::Output::SaveLimits(limits) = &output {
-                    self.limits[site] = Arc::clone(limits);
                 }
                 if let site::Output::Reserve(_, keys) = &output {
                     self.reserved = Arc::clone(keys);

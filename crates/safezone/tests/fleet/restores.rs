@@ -134,7 +134,7 @@ async fn the_runbook_restores_three_members_of_etcd_with_tables_namespaces_and_a
 }
 
 #[tokio::test]
-async fn a_site_that_has_restarted_still_disputes_a_restored_row() {
+async fn no_key_pages_by_a_restored_row_until_the_table_is_put_back() {
     let rules = "fields = { customer.type = 'string', x.type = 'number' }\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\n\
                  by = ['customer']\nwindow = '1h'\ntable = 't'\nabove = { column = 'most', default = 100 }";
     let mut cluster = Cluster::start(Spec::new(BINARY, rules, 2)).await.unwrap();
@@ -149,10 +149,6 @@ async fn a_site_that_has_restarted_still_disputes_a_restored_row() {
     until(&cluster, "r", "status", "SAFE").await;
     apply("same,10\nloosened,777.7").await.unwrap();
     witness(&cluster, [0, 1]).await;
-    let file = cluster[Node::Site(0)].entry.data.join("limits");
-    let has_saved =
-        async || fs::read(&file).ok()?.windows(8).any(|it| it == 777.7_f64.to_le_bytes()).then_some(());
-    wait_until("the site has saved the limit", PATIENCE, has_saved).await.unwrap();
 
     cluster[COORDINATOR].kill();
     fs::copy(&backup, &store).unwrap();
@@ -161,12 +157,16 @@ async fn a_site_that_has_restarted_still_disputes_a_restored_row() {
     until(&cluster, "r", "reason_code", "store_behind").await;
     send(&cluster, 0, json!([{ "customer": "same", "x": 50 }, { "customer": "loosened", "x": 50 }])).await;
     let group = async |name| cluster.get(COORDINATOR, &format!("/v1/rules/r/group?customer={name}")).await;
-    wait_until("a key pages", PATIENCE, async || group("same").await?["incident"]["id"].as_u64())
-        .await
-        .unwrap();
-    let loosened =
-        wait_until("the other is served", PATIENCE, async || group("loosened").await).await.unwrap();
-    assert!(loosened["status"] == "UNCERTAIN" && loosened["incident"].is_null(), "{loosened}");
+    for name in ["same", "loosened"] {
+        let is_across = async || group(name).await.filter(|it| it["partial"]["across"] == true);
+        wait_until("the key is across the store's row", PATIENCE, is_across).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(incidents(&cluster, "open").await, [0; 0]);
+    apply("same,10\nloosened,777.7").await.unwrap();
+    until(&cluster, "r/group?customer=same", "status", "FIRING").await;
+    until(&cluster, "r/group?customer=loosened", "status", "SAFE").await;
+    assert_eq!(incidents(&cluster, "open").await.len(), 1);
 }
 
 #[tokio::test]

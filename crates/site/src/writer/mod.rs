@@ -48,7 +48,6 @@ pub struct Writer {
     checkpoints: Checkpoints,
     silent_keys: crate::silent_keys::SilentKeysFile,
     reserves: reserve_file::Saver,
-    limits: crate::limits_file::LimitsFile,
     /// The segments that the start did not read, until they are handed over to be checked.
     unread: Vec<Segment>,
     /// The newest rules, which may not be running yet.
@@ -82,7 +81,6 @@ impl Writer {
             requests.inquiries.into_iter().for_each(|inquiry| self.answer(inquiry));
             if requests.stop {
                 self.save_sources(true);
-                self.save_limits();
                 self.save_last_checkpoint();
                 return Ok(self.save_position()?);
             }

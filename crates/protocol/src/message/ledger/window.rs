@@ -13,8 +13,7 @@ pub struct Window {
     pub gaps: Gaps,
     /// Whether it leaves some keys unwatched. If it gives the sums of one of those as zeros, they are unknown.
     pub crowded: bool,
-    /// If it is crowded, those keys, apart from any that are too long. Crowded or not, it also lists those that it
-    /// [disputes](Self::disputes).
+    /// If it is crowded, those keys, apart from any that are too long.
     pub unwatched: KeySet,
 }
 
@@ -33,25 +32,6 @@ impl Window {
     /// Whether it differs from another in no more than how far both have slid.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         self.gaps.is_like(&other.gaps) && (self.crowded, &self.unwatched) == (other.crowded, &other.unwatched)
-    }
-
-    /// Whether the site, if it has records of a key, has followed a looser limit for it than this leader has given. That
-    /// means something only while the leader's store may lack rows.
-    pub(crate) fn disputes(&self, key: &GroupKey) -> bool {
-        self.may_dispute() && self.unwatched.contains(key.as_bytes())
-    }
-
-    pub(crate) fn may_dispute(&self) -> bool {
-        self.crowded || self.unwatched.hashes().is_some()
-    }
-
-    /// Lists such keys. Call it last. If they are too many for a list, no key is watched.
-    pub(crate) fn dispute(&mut self, keys: KeySet) {
-        if self.crowded || keys == KeySet::ALL {
-            self.leave_unwatched(&keys);
-        } else {
-            self.unwatched = keys;
-        }
     }
 
     /// Adds to the keys that it leaves unwatched.

@@ -41,7 +41,6 @@ pub(super) fn windows_at(feeds: &BTreeMap<SiteId, Feed>, tick: Tick) -> Vec<(Sit
 pub(super) struct Reading<'a> {
     rule: &'a Rule,
     crowded: Vec<(SiteId, &'a Window)>,
-    disputing: Vec<(SiteId, &'a Window)>,
     /// Whether some site's sums are lacking, or too young to have every silent key.
     may_lack_silent_keys: bool,
 }
@@ -53,11 +52,8 @@ impl<'a> Reading<'a> {
         let may_lack_silent_keys = rule.key_limits.forget_after_ticks > 0
             && (windows.len() < scope.present.len()
                 || windows.iter().any(|it| it.1.gaps.causes().any(is_young)));
-        let may_dispute =
-            |window: &Window| scope.may_lack_rows() && rule.lists_limits() && window.may_dispute();
         Self {
             rule,
-            disputing: windows.iter().copied().filter(|it| may_dispute(it.1)).collect(),
             crowded: windows.iter().copied().filter(|it| it.1.crowded).collect(),
             may_lack_silent_keys,
         }
@@ -82,9 +78,6 @@ impl<'a> Reading<'a> {
         let is_known =
             sums.is_some() || !without_room.sites.is_empty() || (has_alert && self.may_lack_silent_keys);
         let sums = sums.unwrap_or_else(|| vec![0; self.rule.condition.dims()]);
-        if self.disputing.iter().any(|(site, window)| window.disputes(key) && is_at(*site)) {
-            return Finding::Disputed(sums);
-        }
         if is_known { Finding::Exact(sums, without_room) } else { Finding::Absent(sums) }
     }
 }

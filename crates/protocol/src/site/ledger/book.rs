@@ -332,14 +332,6 @@ impl Book {
             self.unwatched = None;
             return;
         }
-        // A key that is across has a statement at some site that has records of it, so that site's word will do.
-        for &(id, slot) in &slots {
-            if self.chooser.limits.is_tighter_than_followed(id)
-                && let Some(key) = indexed.table.key(slot)
-            {
-                self.chooser.limits.dispute(key.as_bytes());
-            }
-        }
         let pushes_records =
             statement.mode() == Mode::Push && keys.iter().any(|key| key.sums.iter().any(|sum| *sum != 0));
         let held = self.hold(bucket);

@@ -4,25 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use safezone_rules::{GroupKey, Rule};
-use safezone_zones::Limit;
 
 use crate::KeySet;
-use crate::message::ledger::{Hashing, KeyId, LimitsChange, Window};
+use crate::message::ledger::{Hashing, KeyId, LimitsChange};
 use crate::own_limits::OwnLimits;
 use crate::site::history::Snapshot;
 
 #[derive(Clone, Debug)]
 pub(super) struct KnownLimits {
     pub own: Arc<OwnLimits>,
-    /// That of any other key.
-    default: Limit,
-    /// The names of those keys, if no other key is watched.
+    /// The names of their keys, if no other key is watched.
     watched: Option<Arc<BTreeSet<GroupKey>>>,
     standing: Standing,
-    /// Those that it last had from a leader whose store had every edit. They may be all that is left of a lost row.
-    followed: Option<Arc<OwnLimits>>,
-    /// The hashes of the keys that it has spoken of since, under tighter limits than those.
-    disputed: Arc<BTreeSet<u32>>,
 }
 
 /// Whether they are the leader's.
@@ -51,11 +44,8 @@ impl KnownLimits {
     pub fn new(rule: &Rule) -> Self {
         Self {
             own: Arc::new(OwnLimits::new(&rule.condition)),
-            default: rule.default_limit().limit,
             watched: rule.watches_only_listed().then(Arc::default),
             standing: if rule.lists_limits() { Standing::Unconfirmed } else { Standing::Needless },
-            followed: None,
-            disputed: Arc::default(),
         }
     }
 
@@ -65,7 +55,6 @@ impl KnownLimits {
             self.standing != Standing::Needless && self.watched.is_some() == earlier.watched.is_some();
         if is_of_use {
             (self.own, self.watched) = (earlier.own.under(condition), earlier.watched.clone());
-            (self.followed, self.disputed) = (earlier.followed.clone(), earlier.disputed.clone());
         }
         is_of_use || earlier.own.ids().next().is_none()
     }
@@ -73,41 +62,6 @@ impl KnownLimits {
     /// Whether the site may make statements.
     pub fn are_known(&self) -> bool {
         matches!(self.standing, Standing::Needless | Standing::Confirmed)
-    }
-
-    /// The leader's store lacks no edit that the site has followed.
-    pub fn trust(&mut self) {
-        if self.standing == Standing::Confirmed {
-            (self.followed, self.disputed) = (Some(self.own.clone()), Arc::default());
-        }
-    }
-
-    pub fn followed(&self) -> Option<&OwnLimits> {
-        self.followed.as_deref()
-    }
-
-    /// Takes the `saved` ones for those that it has followed, unless it remembers better.
-    pub fn recall(&mut self, saved: impl FnOnce() -> Option<OwnLimits>) {
-        self.followed = self.followed.take().or_else(|| saved().map(Arc::new));
-    }
-
-    /// Whether a key could be across its limit, and not across the one that the site has followed.
-    pub fn is_tighter_than_followed(&self, id: KeyId) -> bool {
-        let of = |limits: &OwnLimits| limits.get(id).map_or(self.default, |own| own.limit);
-        self.followed.as_ref().is_some_and(|followed| {
-            !Arc::ptr_eq(followed, &self.own) && of(&self.own).is_across(of(followed).threshold())
-        })
-    }
-
-    pub fn dispute(&mut self, key: &[u8]) {
-        Arc::make_mut(&mut self.disputed).insert(KeySet::hash(key));
-    }
-
-    /// Has a window name the keys that are disputed.
-    pub fn name_disputed(&self, window: &mut Window) {
-        if !self.disputed.is_empty() {
-            window.dispute(KeySet::of(self.disputed.iter().copied()));
-        }
     }
 
     /// If only some keys are watched, it matters to nobody that the site has had no room for others.
@@ -144,12 +98,7 @@ impl KnownLimits {
         let mut changed = Vec::from_iter(own.ids().filter(|_| base.is_none()));
         changed.iter().for_each(|id| own.set(*id, None));
         watched.iter_mut().filter(|_| base.is_none()).for_each(|watched| watched.clear());
-        // Each of the keys is checked again, and is then disputed anew if need be.
-        let disputed = Arc::make_mut(&mut self.disputed);
         for (key, number) in keys {
-            if !disputed.is_empty() {
-                disputed.remove(&KeySet::hash(key.as_bytes()));
-            }
             let id = hashing.id(key.as_bytes());
             own.set_number(id, number);
             changed.push(id);

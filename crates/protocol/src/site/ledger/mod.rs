@@ -3,7 +3,6 @@
 mod book;
 mod choice;
 mod credit;
-mod followed;
 mod ids;
 mod kept;
 mod limits;
@@ -19,7 +18,6 @@ use std::sync::Arc;
 
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
-pub use self::followed::FollowedLimits;
 use self::ids::KeyIds;
 use self::sender::{Sender, Source};
 use super::history::{self, History};
@@ -59,8 +57,6 @@ pub(super) enum Urgency {
 pub(super) struct Ledgers {
     pub bounds: Bounds,
     pub workers: Workers,
-    /// Those that were last given to be saved.
-    pub saved_limits: Arc<FollowedLimits>,
     /// The last tick that was sealed.
     sealed: Option<Tick>,
     /// How many streams this process has started.
@@ -150,7 +146,7 @@ impl Ledgers {
 
     /// Takes on the sections of an order whose rules are `rules`. Call [`Self::advance`] next.
     pub fn handle_order(&mut self, asker: Asker, rules: &Arc<RuleSet>, order: &Order) {
-        let (mut ordered, has_every_edit) = (BTreeMap::new(), order.replaces_edition);
+        let mut ordered = BTreeMap::new();
         for (index, order) in &order.ledgers {
             let rule = rules.rules().get(*index).filter(|rule| rule.is_keyed() && order.terms.interval > 0);
             let Some(rule) = rule else { continue };
@@ -171,49 +167,26 @@ impl Ledgers {
                         .or_else(|| like.clone().find(|it| is_mirrored(it)).cloned())
                         .or(old)
                         .or_else(|| like.next().cloned());
-                    let mut sender = Sender::new(rule, order, self.starts - 1, earlier);
-                    sender.book.chooser.limits.recall(|| self.saved_limits.of(rule, order.terms.hashing));
-                    sender
+                    Sender::new(rule, order, self.starts - 1, earlier)
                 }
             };
             sender.follow(order);
-            if has_every_edit {
-                sender.book.chooser.limits.trust();
-            }
             let stream = Running { rules: Arc::clone(rules), index: *index, sender, is_paused: false };
             ordered.insert((asker, rule.fingerprint), stream);
         }
-        // A rule that only a restored store lacks may come back, and its stream is all that is left of the keys that fired.
-        let may_come_back = asker.is_none() && !has_every_edit;
-        self.streams.retain(|(other, _), stream| {
-            stream.is_paused |= *other == asker;
-            *other != asker || may_come_back
-        });
+        self.streams.retain(|(other, _), _| *other != asker);
         self.streams.append(&mut ordered);
     }
 
     /// Takes the bytes in an order of the leader's that a later one has overtaken.
     pub fn handle_overtaken(&mut self, rules: &RuleSet, order: &Order) {
-        let has_every_edit = order.replaces_edition;
         for (index, order) in &order.ledgers {
             let stream =
                 rules.rules().get(*index).and_then(|rule| self.streams.get_mut(&(None, rule.fingerprint)));
             if let Some(stream) = stream.filter(|stream| stream.sender.id == order.stream) {
                 stream.sender.take(&order.chunk);
-                if has_every_edit {
-                    stream.sender.book.chooser.limits.trust();
-                }
             }
         }
-    }
-
-    /// The limits that its streams to the leader have followed, if those have yet to be saved.
-    pub fn take_limits_to_save(&mut self) -> Option<Arc<FollowedLimits>> {
-        let followed = self.running(None).filter_map(|it| {
-            Some((it.rule().fingerprint, it.sender.terms.hashing, it.sender.book.chooser.limits.followed()?))
-        });
-        self.saved_limits = Arc::new(self.saved_limits.updated(followed.collect())?);
-        Some(Arc::clone(&self.saved_limits))
     }
 
     /// Whether its new streams have so much to restate that a plain rule's answer should not wait for them.

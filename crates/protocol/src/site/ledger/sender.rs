@@ -285,7 +285,6 @@ impl Sender {
     fn update(&mut self) -> Update {
         let (tick, mut window) = self.checked.clone().unwrap_or_default();
         self.book.left_out().into_iter().for_each(|keys| window.leave_unwatched(keys));
-        self.book.chooser.limits.name_disputed(&mut window);
         let is_busy = self.terms.pushes_all || self.book.pushes_records() || self.news_rate > 0.5;
         let (size, keys) = (in_quarters(self.book.records()), in_quarters(1 + self.book.keys() as u128));
         let (again, changes) =
@@ -339,9 +338,7 @@ impl Sender {
             keys.into_iter().map(|key| (key.id, key.sums)).collect()
         };
         let rows = buckets.iter().map(rows).collect();
-        let mut window = snapshot.window;
-        self.book.chooser.limits.name_disputed(&mut window);
-        Answer { tick, window, rows }
+        Answer { tick, window: snapshot.window, rows }
     }
 
     fn write(&mut self, frame: &Frame, urgency: Urgency) {
