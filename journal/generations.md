@@ -43,6 +43,14 @@ An alert that was firing is not in the new generation, and may be between its li
 - Under `recover_at` sites state every key. **Wrong guess:** that they could go on until an operator confirms. A site with more keys than it may push does not watch those that it leaves out,
   so the rule would have been blind to new failures. They now stop, and keys that nobody has mentioned stay unknown until `store confirm`. That replaced a priority for such keys at the site, which only moved the bound.
 
+## What rests on a lost edit
+
+A store that lacks an edit of a table knows only that the tables' digest differs. Sites used to keep the limits that they had followed, on disk too, and disputed each key whose restored row was tighter,
+so that [the other keys could page](bugs/lost-row-silences-every-table.md). That [still paged falsely](bugs/restored-row-pages-falsely.md) past 50,000 rows or under a `by` of several fields, and cost each site up to 850 kB a second while rows were edited.
+
+It is deleted, some 280 lines. Every crossing of such a rule is unconfirmed: a ticket, and a page as soon as the table is put back. So is one over sites that a lost edit may have changed.
+**The cost is real:** a true failure under an unchanged row pages only once somebody has mended the store, for which `SafezoneUncertain` has already asked. One site's word alone holds back no page.
+
 ## The history
 
 Statuses of the lost generation end with no change of their own. A client that resumes from before a restore which dropped a key's status gets 410, as it does past the history's start, and reads the statuses again.

@@ -1,6 +1,6 @@
 # A store that lacked one row silenced every rule with a table
 
-**Fixed.** It was never released.
+**Fixed.** It was never released. The fix below has since [given way to a ticket](../generations.md#what-rests-on-a-lost-edit), on purpose.
 
 **Found by** a tester of the fixes, who read a changed test. It had no script.
 

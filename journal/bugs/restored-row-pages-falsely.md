@@ -1,6 +1,11 @@
 # After a restore, a key pages by a limit that had been loosened
 
-**Partly fixed.** Found by a tester of the fixes, with the script `restored_row_pages_falsely`, and by another with `restore_and_site_restart_page_by_a_lost_row`. It came back with [the fix for silenced tables](lost-row-silences-every-table.md).
+**Fixed.** While the store lacks an edit of a table, no rule with limits from one pages: its crossings are [unconfirmed](../generations.md#what-rests-on-a-lost-edit).
+The test is `a_store_that_has_lost_rows_has_a_ticket_and_pages_by_none_until_they_are_put_back`.
+
+## Before that
+
+Found by a tester of the fixes, with the script `restored_row_pages_falsely`, and by another with `restore_and_site_restart_page_by_a_lost_row`. It came back with [the fix for silenced tables](lost-row-silences-every-table.md).
 
 **How it showed.** After a backup, a row's limit was raised from 10 to 100, and its key ran at 50. The backup was put back, and all of the key's sites restarted. The key then paged until the store was mended.
 

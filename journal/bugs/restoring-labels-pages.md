@@ -1,6 +1,8 @@
 # The runbook's way to restore the fleet paged for healthy regions
 
-**Partly fixed.**
+**Fixed.** A crossing over sites that a lost edit may have changed is now [unconfirmed](../generations.md#what-rests-on-a-lost-edit), so `a_backup_that_lacks_some_of_a_rules_sites_pages_for_no_healthy_total` passes.
+
+## Before that
 
 Found by a tester who tried [variants of the fixed bugs](../variants-of-the-fixed-bugs.md) on real processes.
 

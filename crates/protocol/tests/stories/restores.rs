@@ -3,6 +3,7 @@
 use safezone_protocol::store::{Member, Stored};
 use safezone_protocol::{Bounds, Edition, Status, Tick};
 
+use crate::incidents::told;
 use crate::groups::{ERRORS, FAILING, HEALTHY};
 use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config};
 
@@ -100,7 +101,7 @@ fn a_key_that_keeps_firing_is_not_safe_once_its_lost_rule_is_applied_again() {
 
 /// The first case is the control.
 #[test]
-fn a_key_whose_row_never_changed_pages_while_the_store_lacks_another_row() {
+fn a_key_pages_by_a_restored_row_only_if_the_store_lacks_no_other() {
     let apply = |stage: &mut Stage, more: &str| {
         crate::rows::apply_rows(stage, &format!("acme,0.1\n{more}"));
         stage.run(3_000);
@@ -115,7 +116,7 @@ fn a_key_whose_row_never_changed_pages_while_the_store_lacks_another_row() {
         stage.run(8_000);
         stage.set(1, "acme", FAILING);
         stage.run(30_000);
-        assert!(stage.has_paged(), "the key has not paged with {how} lost");
+        assert_eq!((told(&stage).len(), stage.is_unconfirmed()), (which, which == 0), "with {how} lost");
     }
 }
 
@@ -240,7 +241,6 @@ fn a_backup_from_during_an_incident_does_not_make_it_fire_again_although_only_on
 
 /// See journal/bugs/restoring-labels-pages.md. The first case is the control.
 #[test]
-#[should_panic(expected = "a healthy total pages over the 1 sites that the backup has")]
 fn a_backup_that_lacks_some_of_a_rules_sites_pages_for_no_healthy_total() {
     let rule = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nwindow = '10s'\nbelow = 250\n\
                 sites = \"region == 'eu'\"";
@@ -263,7 +263,8 @@ fn a_backup_that_lacks_some_of_a_rules_sites_pages_for_no_healthy_total() {
         assert!(!stage.has_paged());
         stage.restore(backup);
         stage.run(200_000);
-        assert!(!stage.has_paged(), "a healthy total pages over the {labelled} sites that the backup has");
+        assert!(told(&stage).is_empty(), "a healthy total pages over the {labelled} sites that the backup has");
+        assert_eq!(stage.is_unconfirmed(), labelled == 1);
     }
 }
 

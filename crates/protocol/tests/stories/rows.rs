@@ -56,32 +56,42 @@ fn a_wait_that_an_edit_of_its_row_ends_starts_again_no_earlier_than_that() {
 }
 
 #[test]
-fn a_store_that_has_lost_rows_fires_for_every_key_but_those_whose_limits_were_loosened_and_pages_for_none() {
-    let mut stage = Stage::keyed(3, OWN_LIMITS);
-    stage.run(5_000);
-    apply_rows(&mut stage, "same,0.1\nloosened,0.1\ntightened,0.1\nremoved,0.1");
-    stage.run(3_000);
-    let backup = stage.back_up();
-    apply_rows(&mut stage, "same,0.1\nloosened,0.9\ntightened,0.01\nadded,0.9");
-    stage.run(3_000);
-    stage.restore(backup);
-    stage.run(8_000);
-    // A site that has restarted disputes nothing, and the others' word will do.
-    stage.restart(2);
-    stage.run(5_000);
-    let keys = ["added", "loosened", "removed", "same", "tightened", "unlisted"];
-    (1..3).for_each(|site| keys.iter().for_each(|key| stage.set(site, key, [1_000, 200])));
-    (1..3).for_each(|site| ["added", "unlisted"].iter().for_each(|key| stage.set(site, key, [1_000, 500])));
-    stage.run(3_000);
-    assert_eq!(
-        keys.map(|key| stage.answer_for(key).unwrap()),
-        [["UNCERTAIN"; 3], ["FIRING"; 3]].concat()[..]
-    );
-    stage.run(10_000);
-    assert!(stage.is_unconfirmed());
-    stage.dead = Some(0);
-    stage.run(10_000);
-    assert_eq!(told(&stage), [""; 0]);
+fn a_store_that_has_lost_rows_has_a_ticket_and_pages_by_none_until_they_are_put_back() {
+    for (coordinators, other_rows, restarts) in [(3, 0, 0), (1, 0, 0), (1, 0, 2), (1, 50_000, 1)] {
+        let mut stage = Stage::keyed(coordinators, OWN_LIMITS);
+        let others = String::from_iter((0..other_rows).map(|nth| format!("other-{nth},0.5\n")));
+        let apply = |stage: &mut Stage, rows: &str| {
+            apply_rows(stage, &format!("{others}same,0.1\n{rows}"));
+            stage.run(3_000);
+        };
+        let lost = "loosened,0.9\ntightened,0.01\nadded,0.9";
+        stage.run(5_000);
+        apply(&mut stage, "loosened,0.1\ntightened,0.1\nremoved,0.1");
+        let backup = stage.back_up();
+        apply(&mut stage, lost);
+        stage.restore(backup);
+        stage.run(8_000);
+        for _ in 0..restarts {
+            stage.restart(1);
+            stage.run(3_000);
+        }
+        let keys = ["added", "loosened", "removed", "same", "tightened", "unlisted"];
+        keys.iter().for_each(|key| stage.set(1, key, [1_000, 200]));
+        ["added", "unlisted"].iter().for_each(|key| stage.set(1, key, [1_000, 500]));
+        stage.run(13_000);
+        assert_eq!(keys.map(|key| stage.answer_for(key).unwrap()), ["UNCERTAIN"; 6]);
+        assert!(stage.is_unconfirmed());
+        stage.dead = (coordinators > 1).then_some(0);
+        stage.run(10_000);
+        assert_eq!(told(&stage), [""; 0]);
+        if stage.dead.is_some() {
+            continue;
+        }
+
+        apply(&mut stage, lost);
+        let paged = stage.changes.iter().filter(|it| it.incident.is_some()).map(|it| it.group.0[0].1.as_str());
+        assert_eq!(Vec::from_iter(std::collections::BTreeSet::from_iter(paged)), keys[3..]);
+    }
 }
 
 /// Each step has the same traffic and faults under both rules.
@@ -130,65 +140,6 @@ fn a_limit_from_a_row_gives_the_statuses_and_pages_of_the_same_fixed_limit() {
             assert_eq!(listed, fixed, "{value} {options}");
         }
     }
-}
-
-/// The keys that page, when a store has lost the edit of some rows and their only site has restarted so often since.
-/// Each key is at a fifth, and the table has so many `other_rows`.
-fn paged_by_lost_rows(other_rows: usize, restarts: usize) -> Vec<String> {
-    let mut stage = Stage::keyed(1, OWN_LIMITS);
-    let others = String::from_iter((0..other_rows).map(|nth| format!("other-{nth},0.5\n")));
-    stage.run(5_000);
-    let [backup, _] = ["loosened,0.1\ntightened,0.1", "loosened,0.9\ntightened,0.01"].map(|rows| {
-        apply_rows(&mut stage, &format!("{others}same,0.1\n{rows}"));
-        stage.run(3_000);
-        stage.back_up()
-    });
-    stage.restore(backup);
-    stage.run(8_000);
-    for _ in 0..restarts {
-        stage.restart(1);
-        stage.run(3_000);
-    }
-    ["loosened", "same", "tightened"].iter().for_each(|key| stage.set(1, key, [1_000, 200]));
-    stage.run(10_000);
-    let paged = stage.changes.iter().filter(|it| it.incident.is_some()).map(|it| it.group.0[0].1.clone());
-    Vec::from_iter(std::collections::BTreeSet::from_iter(paged))
-}
-
-#[test]
-fn a_key_does_not_page_by_a_restored_row_after_its_only_site_has_restarted() {
-    for restarts in 0..3 {
-        assert_eq!(paged_by_lost_rows(10, restarts), [""; 0], "after {restarts} restarts");
-    }
-}
-
-#[test]
-fn a_key_does_not_page_by_a_restored_row_of_a_table_that_is_too_large_for_sites_to_save() {
-    for restarts in 0..2 {
-        assert_eq!(paged_by_lost_rows(50_000, restarts), [""; 0], "after {restarts} restarts");
-    }
-}
-
-#[test]
-fn a_limit_that_was_tightened_while_its_site_was_down_pages_after_a_restore_and_a_restart() {
-    let mut stage = Stage::keyed(1, OWN_LIMITS);
-    stage.run(5_000);
-    apply_rows(&mut stage, "solo,0.9");
-    stage.run(3_000);
-    stage.stop(1);
-    apply_rows(&mut stage, "solo,0.1");
-    stage.run(3_000);
-    stage.restart(1);
-    stage.run(3_000);
-    let backup = stage.back_up();
-    apply_rows(&mut stage, "solo,0.1\nanother,0.9");
-    stage.run(3_000);
-    stage.restore(backup);
-    stage.restart(1);
-    stage.run(8_000);
-    stage.set(1, "solo", [1_000, 200]);
-    stage.run(3_000);
-    assert_eq!(stage.answer_for("solo"), Some("FIRING"));
 }
 
 #[test]
