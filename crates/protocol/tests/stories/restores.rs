@@ -3,8 +3,8 @@
 use safezone_protocol::store::{Member, Stored};
 use safezone_protocol::{Bounds, Edition, Status, Tick};
 
-use crate::incidents::told;
 use crate::groups::{ERRORS, FAILING, HEALTHY};
+use crate::incidents::told;
 use crate::stage::{CALM, KEYED_CONFIG, SKEWED, Stage, config};
 
 /// A store has just been restored, whose members have all been replaced since the backup. They have not heard of that.
@@ -263,7 +263,10 @@ fn a_backup_that_lacks_some_of_a_rules_sites_pages_for_no_healthy_total() {
         assert!(!stage.has_paged());
         stage.restore(backup);
         stage.run(200_000);
-        assert!(told(&stage).is_empty(), "a healthy total pages over the {labelled} sites that the backup has");
+        assert!(
+            told(&stage).is_empty(),
+            "a healthy total pages over the {labelled} sites that the backup has"
+        );
         assert_eq!(stage.is_unconfirmed(), labelled == 1);
     }
 }

@@ -89,7 +89,8 @@ fn a_store_that_has_lost_rows_has_a_ticket_and_pages_by_none_until_they_are_put_
         }
 
         apply(&mut stage, lost);
-        let paged = stage.changes.iter().filter(|it| it.incident.is_some()).map(|it| it.group.0[0].1.as_str());
+        let paged =
+            stage.changes.iter().filter(|it| it.incident.is_some()).map(|it| it.group.0[0].1.as_str());
         assert_eq!(Vec::from_iter(std::collections::BTreeSet::from_iter(paged)), keys[3..]);
     }
 }

@@ -165,6 +165,7 @@ async fn no_key_pages_by_a_restored_row_until_the_table_is_put_back() {
     assert_eq!(incidents(&cluster, "open").await, [0; 0]);
     apply("same,10\nloosened,777.7").await.unwrap();
     until(&cluster, "r/group?customer=same", "status", "FIRING").await;
+    run(&cluster, &["sites", "label", "site-0", "rack=9"]);
     until(&cluster, "r/group?customer=loosened", "status", "SAFE").await;
     assert_eq!(incidents(&cluster, "open").await.len(), 1);
 }
