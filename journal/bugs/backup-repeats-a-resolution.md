@@ -1,6 +1,8 @@
 # A resolution that was waiting in a backup ended a later incident
 
-**Partly fixed.**
+**Fixed.** In [a generation](../generations.md) the pages that wait in a backup never fire: `the_pages_that_wait_in_a_backup_are_counted_in_a_summary_and_never_fire`. A restore that no disk witnesses counts as a long stop.
+
+## Before that
 
 Found by the outside check in `checks/`.
 

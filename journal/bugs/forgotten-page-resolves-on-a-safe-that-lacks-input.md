@@ -1,6 +1,12 @@
 # After a restore, a page that had opened since the backup resolved while its failure went on
 
-**Partly fixed.** Found by a tester of the operator's tools, with the scenes `early maint`, `early away` and `early nofield edit confirm` of `restore`.
+**Partly fixed.** The pager's own timers are gone. In [a generation](../generations.md) an old page ends once its alert is SAFE and each site has been heard since the restore, even one on maintenance:
+`an_old_page_waits_for_a_site_that_is_missing_or_on_maintenance_unless_an_operator_confirms_the_store`.
+By reading, it can still end before the one repeat, if the failing site returns with an empty window and its shipper names no source, so that nothing shows a hole.
+
+## Before that
+
+Found by a tester of the operator's tools, with the scenes `early maint`, `early away` and `early nofield edit confirm` of `restore`.
 
 **How it showed.** Seven alerts paged after a backup, which was then restored. They resolved, and paged again later, if the failing site was on maintenance, returned with an empty window, or had just stopped turning its records away.
 

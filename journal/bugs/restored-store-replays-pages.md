@@ -1,6 +1,10 @@
 # After etcd was restored, every finished incident paged again
 
-**Partly fixed.** Its reproduction is `restored_store_replays_pages`.
+**Fixed.** Its reproduction is closed, and the pager now keeps [cells](../pager-cells.md), and replays nothing. What [a generation](../generations.md) repeats is a stated bias.
+
+## Before that
+
+Its reproduction is `restored_store_replays_pages`.
 
 Found by the outside review of `010f926`.
 
