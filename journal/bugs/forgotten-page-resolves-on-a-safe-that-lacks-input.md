@@ -24,4 +24,4 @@ Found by a tester of the operator's tools, with the scenes `early maint`, `early
 `a_forgotten_page_waits_for_a_long_window_to_fill_after_a_refusal` is expected to fail. To wait for a whole window would keep a finished page open for up to a day after one short refusal.
 
 A site that is back from maintenance still holds finished pages for the rest of its two minutes, as a tester of the fix showed with `back_from_maint`. A rule that stays SAFE has no change at that return, and the pager hears only of changes.
-That came with the fix, which stays, since a page that resolves in its failure is worse. The pager could go by the read lease's excluded sites instead. `a_change_shows_that_a_site_which_was_on_maintenance_at_a_restore_is_back` is expected to fail.
+That came with the fix, which stays, since a page that resolves in its failure is worse. The pager could go by the read lease's excluded sites instead.

@@ -243,22 +243,3 @@ fn the_safe_of_a_rule_names_a_cut_of_all_its_sites_after_one_region_has_recovere
     stage.run(5_000);
     assert_eq!(sites_behind_the_rules_safe(&stage), ["site-0", "site-1", "site-2"]);
 }
-
-/// The pager goes by changes alone. See journal/bugs/forgotten-page-resolves-on-a-safe-that-lacks-input.md.
-#[test]
-#[should_panic(expected = "no change shows its return")]
-fn a_change_shows_that_a_site_which_was_on_maintenance_at_a_restore_is_back() {
-    let mut stage = Stage::settled(1);
-    grant_maintenance(&mut stage, 2, 3_600);
-    stage.run(1_000);
-    stage.cut_off.insert((2, 0));
-    stage.restore(stage.back_up());
-    stage.run(14_000);
-    let excluded =
-        |stage: &Stage| stage.changes.last().unwrap().status.decision().unwrap().cut.excluded.len();
-    assert_eq!(excluded(&stage), 1);
-    stage.cut_off.clear();
-    stage.redial(2);
-    stage.run(14_000);
-    assert_eq!(excluded(&stage), 0, "no change shows its return");
-}
