@@ -1,7 +1,7 @@
 //! In which order one rule's pages leave for one address.
 //!
-//! It is made from the cells as it is needed, the newest pages first and a slice at a time. So it is never saved, and a new
-//! leader's first page waits for no backlog.
+//! It is made from the cells as it is needed, a slice at a time: the pages that rank before any storm, and then the newest.
+//! So it is never saved, and a new leader's first page waits for no backlog.
 
 use std::collections::BTreeSet;
 
@@ -61,7 +61,9 @@ impl Queue {
             *known &= &owed;
             let new = owed - &*known;
             is_whole &= new.len() <= SLICE as u64;
-            for (id, page) in new.iter().rev().take(SLICE).filter_map(|id| Some((id, shelf.get(id)?))) {
+            let foremost = &new & &shelf.foremost[usize::from(is_end)];
+            let ids = foremost.iter().rev().chain(new.iter().rev().filter(|id| !foremost.contains(*id)));
+            for (id, page) in ids.take(SLICE).filter_map(|id| Some((id, shelf.get(id)?))) {
                 known.insert(id);
                 let entry = Entry::of(page, Event { id, is_end });
                 self.entries.extend((!is_held(page, entry)).then_some(entry));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use safezone_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::page::{End, FIRST_TICKET, Id, Ids, Page, Subject, Text};
+use super::page::{Class, End, FIRST_TICKET, Id, Ids, Page, Rank, Subject, Text};
 use super::saved::ids_as_text;
 use crate::labels::Style;
 
@@ -106,6 +106,8 @@ pub(super) struct Shelf {
     pub explanations: BTreeMap<Id, String>,
     /// Of the openings, and of the ends.
     pub worst: [Worst; 2],
+    /// Likewise, those that rank before any storm.
+    pub foremost: [Ids; 2],
     /// Rises whenever a page opens or ends.
     pub version: u64,
 }
@@ -153,6 +155,8 @@ impl Shelf {
             Text::Written(..) => self.written.insert(id),
         };
         if page.end.is_some() { &mut self.ended } else { &mut self.open }.insert(id);
+        self.note_rank(id, false, page.rank);
+        page.end.iter().for_each(|end| self.note_rank(id, true, end.rank));
         self.subjects.insert((page.subject, id));
         self.pages.insert(id, Box::new(page));
         self.version += 1;
@@ -160,10 +164,15 @@ impl Shelf {
 
     pub fn end(&mut self, id: Id, end: End) {
         let Some(page) = self.get_mut(id) else { return };
-        page.end = Some(Box::new(end));
+        let rank = page.end.insert(Box::new(end)).rank;
+        self.note_rank(id, true, rank);
         self.open.remove(id);
         self.ended.insert(id);
         self.version += 1;
+    }
+
+    fn note_rank(&mut self, id: Id, is_end: bool, rank: Rank) {
+        self.foremost[usize::from(is_end)].extend((rank.class < Class::Storm).then_some(id));
     }
 
     /// Lets go of these pages.
@@ -184,7 +193,8 @@ impl Shelf {
         let Some(page) = self.pages.remove(&id) else { return };
         self.subjects.remove(&(page.subject, id));
         self.explanations.remove(&id);
-        for set in [&mut self.open, &mut self.ended, &mut self.lapsed, &mut self.written] {
+        let sets = [&mut self.open, &mut self.ended, &mut self.lapsed, &mut self.written];
+        for set in sets.into_iter().chain(&mut self.foremost) {
             set.remove(id);
         }
         if let Text::Styled(style) = &page.text

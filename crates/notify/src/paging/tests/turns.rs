@@ -84,6 +84,17 @@ fn an_incident_goes_before_most_of_a_storm_that_began_after_it() {
 }
 
 #[test]
+fn a_new_leaders_first_batch_has_an_incident_that_a_large_storm_came_after() {
+    let mut world = World::with(Capacity { batch: 500, concurrency: 1 }, 50_000);
+    world.run(300);
+    world.turn("keyed", 0..1);
+    world.turn("keyed", 1..40_000);
+    world.fail_over(true);
+    world.run(500);
+    assert!(world.told()[..500].contains(&"+keyed 0".into()));
+}
+
+#[test]
 fn a_tables_key_pages_and_resolves_before_a_flood_that_looks_just_like_it() {
     let mut world = World::new();
     let config = "fields.key.type = 'string'\n[[rule]]\nname = 'keyed'\nvalue = 'count()'\nby = ['key']\ntable = 't'\n\
