@@ -122,7 +122,7 @@ impl<'a> Values<'a> {
     /// Whether that is across, and a rule that has only just begun has seen enough to say so.
     pub fn is_filled_across(&self, track: &Track, except: &[SiteId]) -> bool {
         let is_across =
-            self.filled(track, except) == Some(Level::Across) || self.goes_on_without_excused(track);
+            self.filled(track, except) == Some(Level::Across) || self.goes_on_without_excused(track, except);
         is_across && !self.is_too_young()
     }
 
@@ -204,12 +204,12 @@ impl<'a> Values<'a> {
 
     /// A status does not allow for sites on maintenance. But its wait of `for` goes on while the records that they have left
     /// in the window keep the value across.
-    fn goes_on_without_excused(&self, track: &Track) -> bool {
+    fn goes_on_without_excused(&self, track: &Track, except: &[SiteId]) -> bool {
         let mut excused = self.lacks.sites.iter().filter(|it| it.is_excused).peekable();
         if self.run == Run::Page || track.opening.is_none() || excused.peek().is_none() {
             return false;
         }
-        let Some((mut sums, _)) = self.fill(track, &[]) else { return false };
+        let Some((mut sums, _)) = self.fill(track, except) else { return false };
         for absent in excused {
             let had = absent.word.and_then(|it| it.sums.get(self.key)).unwrap_or_default();
             add_scaled(self.rule, &mut sums, had, absent.left_behind(self.rule, self.tick()));
