@@ -56,6 +56,9 @@ They are release builds on four cores of a busy machine, run alternately, and ev
 
 So backdating by itself costs a tenth, and only while it lasts. That is why a batch under 2 s old counts as new: steady input stays on the path of the pane that is growing.
 
+A backtest of a log of 993 MB, with 5.2 million lines, takes 11 s and 68 MB under a plain rule. Reversed it takes 52 MB, and as one JSON array 59 MB, with the same changes at its end.
+With a rule over 100,000 keys as well it takes 209 MB. That was 524 MB while the oracle kept a row for every key in each of its last 64 ticks.
+
 ## How it is checked
 
 The oracle keeps each backdated batch whole, apart from its sums by tick, and works out when that enters and leaves each window. `safezone-lab sim --backlogs` holds batches back around crossings

@@ -10,6 +10,9 @@
 
 **Test.** `timeouts_that_are_dated_by_their_start_count_although_they_are_all_of_the_input` and `old_records_are_no_backlog_beside_more_input_whose_ages_are_checked`.
 
-**Cost.** The last six minutes of an unchecked backlog count as new, as all of it did at ff81bee6: `a_backlog_of_a_few_minutes_is_late_although_nobody_has_asked_for_that` is expected to fail. A majority of longer timeouts gives `late_records`, and no page.
+**Cost.** The last six minutes of an unchecked backlog count as new, as all of it did at ff81bee6. A majority of longer timeouts gives `late_records`, and no page.
 
 **What was weighed.** A batch with no fresh record, or old records at a steady age, can be either a backlog or a total outage. Only `max_age` with `duration_field` tells them apart.
+
+**Since [a batch has one date](../dated-batches.md),** the six minutes and both tests are gone. Any share of timeouts counts while its batch has one fresh record, and from `tail` always.
+A batch with no name that holds nothing but such timeouts is late again. That is now a stated bias, which `duration_field` mends.

@@ -250,7 +250,7 @@ impl RuleSet {
 
     /// The length of the shortest window that any sum is over; 0 if there are no rules.
     pub fn shortest_window_ticks(&self) -> u64 {
-        self.rules().iter().map(Rule::max_age_ticks).min().unwrap_or(0)
+        self.rules().iter().map(Rule::shortest_window_ticks).min().unwrap_or(0)
     }
 
     /// The declared fields, by name.

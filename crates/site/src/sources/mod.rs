@@ -308,7 +308,7 @@ impl Sources {
         let named = self.by_name.values_mut().flat_map(|it| &mut it.weights);
         named.chain([&mut self.nameless.weights]).for_each(|weights| weights.keep_only(&running));
         let old = std::mem::take(&mut self.turned_away);
-        for window in rules.rules().iter().map(safezone_rules::Rule::max_age_ticks) {
+        for window in rules.rules().iter().map(safezone_rules::Rule::shortest_window_ticks) {
             let nearest =
                 || old.range(window..).next().or(old.last_key_value()).map(|(_, it)| it.following(window));
             let known =

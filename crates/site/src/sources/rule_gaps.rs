@@ -89,7 +89,7 @@ impl Sources {
 
     /// Gives a share of this rule to each hole that has none yet.
     fn weigh(&mut self, rules: &RuleSet, rule: &Rule, tick: Tick) {
-        let (key, window_ticks) = (rule.sums_fingerprint, rule.max_age_ticks());
+        let (key, window_ticks) = (rule.sums_fingerprint, rule.shortest_window_ticks());
         let mut shares = None;
         loop {
             let behind = self.by_name.values_mut().filter(|it| is_behind(it, window_ticks, tick));
@@ -126,7 +126,7 @@ impl Sources {
     }
 
     fn gaps_of(&self, rules: &RuleSet, rule: &Rule, tick: Tick) -> Vec<Gap> {
-        let (key, window_ticks) = (rule.sums_fingerprint, rule.max_age_ticks());
+        let (key, window_ticks) = (rule.sums_fingerprint, rule.shortest_window_ticks());
         let (tolerance, lease_ticks) = (rules.source_policy().tolerance, rules.lease_ms() / TICK_MS);
         let share = |shares: &super::Shares| shares.get(&key).copied().unwrap_or(1.0);
         let behind =
