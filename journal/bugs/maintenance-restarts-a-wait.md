@@ -1,6 +1,6 @@
 # A restart on maintenance starts `for` again
 
-**Partly fixed.** A tester of the operator's tools found it, with the scene `maint_wait2`.
+**Partly fixed.** Under [the nine rules](../nine-rules.md), what is left is a stated bias. A tester of the operator's tools found it, with the scene `maint_wait2`.
 
 **How it showed.** A failing site was restarted on maintenance during a `for` of 45 s, and the page came after 82 s.
 

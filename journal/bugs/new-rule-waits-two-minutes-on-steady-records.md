@@ -1,6 +1,8 @@
 # A new rule waits two minutes on steady records
 
-**Partly fixed.** A tester of the core's fixes found it, with the script `new_rule_waits_two_minutes_on_steady_records`. It came with 525ecaec.
+**Fixed** by [the nine rules](../nine-rules.md). A new rule has a ticket in place of a page for `unseen_for`, and no estimate of chance. The rest of this file is from before that.
+
+A tester of the core's fixes found it, with the script `new_rule_waits_two_minutes_on_steady_records`. It came with 525ecaec.
 
 **How it showed.** A new rule for a mean above 85, on a new field, did not page although 14 records a second all said 92.
 
@@ -12,4 +14,4 @@
 
 **Cost.** That page still takes about 150 records. A mean with a long tail may page by chance.
 
-**What is left.** The sums of a mean have no variance, so one very large record among the first few looks like a failure. No fix was tried. `a_new_rule_on_a_new_field_does_not_page_for_one_record_of_a_long_tail` is expected to fail.
+**What is left.** The sums of a mean have no variance, so one very large record among the first few looks like a failure. No fix was tried. `a_new_rule_on_a_new_field_does_not_page_for_one_record_of_a_long_tail` was expected to fail.

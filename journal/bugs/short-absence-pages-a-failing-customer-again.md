@@ -1,6 +1,8 @@
 # A short absence pages a failing customer again
 
-**Partly fixed.** The outside review of ff81bee6 found it, with the script `short_absence_pages_a_failing_customer_again`.
+**Fixed** by [the nine rules](../nine-rules.md). Such a key waits for the site for `unseen_for`, and beyond that it is a stated bias. The rest of this file is from before that.
+
+The outside review of ff81bee6 found it, with the script `short_absence_pages_a_failing_customer_again`.
 
 **How it showed.** A third of the sites paused for 8 s, and 2 to 4% of the failing customers got a second page.
 
@@ -18,7 +20,7 @@ The leader cannot tell that site from a bystander. So a key whose records are to
 **What is left.** After a longer absence the page can still resolve and come again. With no such bound, one dead site would keep all those pages open, against the promise that a page resolves beside a bystander.
 
 **Test.** `a_customer_that_fails_everywhere_does_not_page_again_for_a_dip_in_its_records` and `a_failing_customer_does_not_page_again_after_a_moment_with_no_records_at_hand`.
-`a_customer_with_just_enough_records_stays_paged_when_a_site_leaves_with_its_newest` shows the second cause. `a_customer_with_just_enough_records_stays_paged_through_an_absence_of_over_a_lease` is expected to fail.
+`a_customer_with_just_enough_records_stays_paged_when_a_site_leaves_with_its_newest` shows the second cause. `a_customer_with_just_enough_records_stays_paged_through_an_absence_of_over_a_lease` was expected to fail.
 
 **Cost.** A page that ends for too few records does so only once no site has left for a lease, or its records are gone or well. A dip that lasts over a lease still makes the next crossing a new incident, as the guarantees demand.
 

@@ -1,6 +1,8 @@
 # A silent key waits two minutes for a missing site that has many keys
 
-**Open.** A filter of each site's keys would end it for the keys that the missing site never had, at 80 MB for the target's fleet. [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow it, and `checks/groups.py` does not.
+**Fixed** by [the nine rules](../nine-rules.md). A missing site explains a silence only if the others were silent as it left. The second world below is now a stated bias. The rest of this file is from before that.
+
+A filter of each site's keys would end it for the keys that the missing site never had, at 80 MB for the target's fleet. [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow it, and `checks/groups.py` does not.
 
 **How it shows.** In `checks/groups.py --seed 7311` at `bdcaadf5`, a customer fell silent 17 s after a site was killed. It had no partial finding and no page until that site was back.
 In a fleet where some site has always just left, every silent key is that late, and a shorter silence pages nobody.
@@ -23,4 +25,4 @@ Since such a site is not asked for its keys, the leader gets the same bytes in b
 | Let sites share a million statements, so that one may push up to 32,000 keys | Every key of a small or uneven fleet | Each rule had that room. With ten rules, six sites and 180,000 busy keys, the leader took seven times the CPU, and on a loaded machine it gave 503 for 43 s and lost pages. One bound over all rules, on the keys that change, was not tried |
 | Each site sends a filter of its keys, and its changes. Not built | Keys that the missing site did not have | At a byte a key, 800 sites with 100,000 each send 80 MB, and again at a cold start. The store has no room for it. And a large customer is in every filter, so it still waits |
 
-**The test** is `a_silent_key_pages_at_once_beside_a_missing_site_that_never_had_it`, which is expected to fail.
+**The test** is `a_silent_key_pages_at_once_beside_a_missing_site_that_never_had_it`, which was expected to fail.

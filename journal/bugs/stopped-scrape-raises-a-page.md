@@ -1,6 +1,8 @@
 # A stopped `scrape` paged for a drop in traffic
 
-**Partly fixed.** The outside review of ff81bee6 found it, with the script `stopped_scrape_raises_a_page`.
+**Fixed** by [the nine rules](../nine-rules.md), with a stated bias. A fall that the hole explains has a ticket, and pages after `unseen_for`. The rest of this file is from before that.
+
+The outside review of ff81bee6 found it, with the script `stopped_scrape_raises_a_page`.
 
 **How it showed.** One of three scrapers was stopped for ten seconds, and a `below` total paged after eight. A full disk, late records and a lacking field did the same.
 
@@ -16,4 +18,4 @@
 
 **What is left of that cost.** The true page first waited out its `for` again, and waited even if the other sites showed the same fall. Now refused records put off the page and not its wait, and the guess at them falls as the other sites do.
 The tests are `a_page_that_refused_records_have_put_off_has_no_second_wait` and `a_site_that_refuses_records_hides_no_fall_that_the_others_show`.
-The two minutes remain where the unseen input alone explains the fall, since a stopped scraper and a dead service give the leader the same sums. `an_outage_that_takes_one_sites_source_down_pages_by_its_deadline` is expected to fail.
+The two minutes remain where the unseen input alone explains the fall, since a stopped scraper and a dead service give the leader the same sums. `an_outage_that_takes_one_sites_source_down_pages_by_its_deadline` was expected to fail.
