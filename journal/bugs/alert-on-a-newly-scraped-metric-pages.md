@@ -1,6 +1,6 @@
 # An alert on a metric that is new to `scrape` pages for most of a window
 
-**Open.** Found by a tester of the connectors, with the script `alert-on-a-newly-scraped-metric-pages`. ff81bee6 has it too.
+**Partly fixed.** Found by a tester of the connectors, with the script `alert-on-a-newly-scraped-metric-pages`. ff81bee6 has it too.
 
 **How it shows.** `scrape` is restarted with a further `--metric`, and `1 - successes_total / requests_total > 0.05` is applied within a window of that. No request fails, and the rule fires at 0.89 for 25 s of its 30 s.
 
@@ -9,4 +9,7 @@
 **What was weighed.** Nothing was built. A gap is of a site, and not of a metric. One that reached back a whole window at each added metric would hold the open pages of every other rule, and put off those of low totals.
 Nor would it keep a share from paging.
 
-**Test.** `a_source_that_begins_to_read_more_leaves_a_gap_in_the_past` is expected to fail.
+**Test.** `a_source_that_begins_to_read_more_leaves_a_gap_in_the_past` was expected to fail.
+
+**The later fix.** [Sources now say what they cover](../sources.md). The site knows when each metric was first read, and a rule whose metrics began apart has `short_log`.
+The test is `a_metric_that_is_read_later_than_another_of_its_rule_leaves_that_rule_a_short_log`. The rule can still page if its window is longer than `unseen_for`. So can a `below` total of the new metric alone, as on a new fleet. No test shows either.

@@ -1,6 +1,6 @@
 # Two servers with one host name were one source
 
-**Partly fixed.** Found by a tester of the connectors, with `same-name-sources tail`.
+**Fixed.** Found by a tester of the connectors, with `same-name-sources tail`.
 
 **How it showed.** Two `tail`s had the same host name and path. One died in an incident, the rule was SAFE and its page resolved. ff81bee6 waited for no `tail` at all.
 
@@ -18,7 +18,9 @@ It now takes an entry that has been silent since that takeover, and each entry k
 
 **Cost.** A namesake that leaves must now be retired, as any other source must.
 
-**What is left.** Cloned `scrape`s that are given other metrics get a new name, and only one takes its old entry along. The site is UNCERTAIN until the others are retired.
-`cloned_scrapers_that_get_another_metric_leave_no_entry_behind` is expected to fail.
+**What that left.** Cloned `scrape`s that are given other metrics get a new name, and only one takes its old entry along. The site is UNCERTAIN until the others are retired.
+`cloned_scrapers_that_get_another_metric_leave_no_entry_behind` was expected to fail.
 
 **What cannot be known.** A namesake that starts while another is dead looks like its reboot, and takes its place. Clones of a running machine's memory share their boot, and are one source.
+
+**The later fix.** [Sources now say what they cover](../sources.md). A name no longer depends on the metrics that are read. The test is `a_restart_with_another_metric_leaves_no_entry_behind_and_shows_when_that_metric_began`.

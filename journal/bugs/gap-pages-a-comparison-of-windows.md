@@ -14,8 +14,11 @@ A growing gap gives its site back all that it has lost, however small the dead s
 **A regression, mended for a dead source.** A comparison with an `offset` lost a true page in that same way, which ff81bee6 does not. Now a down source's growing gap is filled only for a rule that fires on silence.
 A refusal, a source that was stopped with SIGTERM, and a gap that has ended are filled as before.
 
-**What is left.** The first and third cases. A true fall can still be lost at a site that is refusing records, or has a stopped source. Taking that filling out would bring back the second case.
+**What that left.** The first and third cases. A true fall can still be lost at a site that is refusing records, or has a stopped source. Taking that filling out would bring back the second case.
 
-**Tests.** `a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow` and `a_fall_against_the_past_pages_although_a_source_of_its_site_is_down`. These are expected to fail: `a_gap_takes_no_short_window_above_a_long_one`, `a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later` and `a_fall_against_the_past_pages_although_its_site_refuses_some_records`.
+**Tests.** `a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow` and `a_fall_against_the_past_pages_although_a_source_of_its_site_is_down`. These were expected to fail: `a_gap_takes_no_short_window_above_a_long_one`, `a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later` and `a_fall_against_the_past_pages_although_its_site_refuses_some_records`.
 
-**Cost.** A large source that dies pages as a fall against the past, although its service may be well. The leader cannot tell the two apart, and a lost page is worse. `a_dead_source_pages_no_fall_against_the_past` is expected to fail.
+**Cost.** A large source that dies pages as a fall against the past, although its service may be well. The leader cannot tell the two apart, and a lost page is worse. `a_dead_source_pages_no_fall_against_the_past` was expected to fail.
+
+**The later fix.** [Sources now say what they cover](../sources.md). A gap has a size, so the leader stands in for no more than the site lacks, and a backlog fills the hole of a restart.
+Of the tests above, only `a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later` is expected to fail now. It takes a hole that no backlog fills.

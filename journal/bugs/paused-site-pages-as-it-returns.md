@@ -1,6 +1,6 @@
 # A paused site paged as it returned
 
-**Partly fixed.** A tester of the core's fixes found it, with the script `paused_site_pages_as_it_returns`. A tester of the connectors saw a site that woke take its live `tail` for down.
+**Fixed.** A tester of the core's fixes found it, with the script `paused_site_pages_as_it_returns`. A tester of the connectors saw a site that woke take its live `tail` for down.
 
 **How it showed.** A site was paused for longer than the window, and its shipper retried everything. As it returned, low totals with no `for` paged, and resolved a second later. Its open page could likewise resolve and come again.
 After a pause of 6 s, its rules said `source_down` for a second, and a ticket opened.
@@ -21,6 +21,8 @@ Now a share waits only if the records that the site lacks, taken to be as before
 
 **Cost.** The leader cannot tell a pause from a cut link. So a true change that a returning site brings by its smaller sums is up to a second later. A key with few records can have fewer by chance: seed 8800106129 is 31 ms late for that, one of 600.
 
-**What is left.** A site that is still short of records after that second can take a share across, or back. That is [the slow shipper's bug](site-restart-pages-before-its-shipper-catches-up.md), and `a_returning_site_takes_no_share_across_while_its_window_fills` is expected to fail.
+**What that left.** A site that is still short of records after that second can take a share across, or back. That is [the slow shipper's bug](site-restart-pages-before-its-shipper-catches-up.md), and `a_returning_site_takes_no_share_across_while_its_window_fills` was expected to fail.
 With the script `returning-site-pages-a-share`, by a tester of the connectors, a rule without keys still paged within that second, as a site that `tail` feeds woke.
 By reading, the gap that the site then reported made its empty sums its stand-in. [The earlier one is now kept](woken-site-pages-a-fall.md), but that script was not run again.
+
+**The later fix.** [Sources now say what they cover](../sources.md). A site that returns has a hole until its sources have caught up, however long that takes. `a_returning_site_takes_no_share_across_while_its_window_fills` passes.

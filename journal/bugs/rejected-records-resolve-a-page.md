@@ -1,6 +1,6 @@
 # A site that rejected every record resolved its page
 
-**Partly fixed.** Found by the outside review of ff81bee6 in the documents, and shown by a tester of the connectors with `rejected_records_resolve_a_page`.
+**Fixed.** Found by the outside review of ff81bee6 in the documents, and shown by a tester of the connectors with `rejected_records_resolve_a_page`.
 
 **How it showed.** In an incident, a log's format gained a variable, so every line was rejected. A window later the rule was SAFE and its page resolved. Bodies that got 415 did the same.
 
@@ -21,4 +21,6 @@ If requests stop and only such lines go on, that is a gap too, so the page of a 
 **What failed.** Any run of such ticks was at first a gap, so stray lines between a good shipper's batches held a page for ever. A tester of the fixes showed that with `stray_bad_lines_hold_a_page_for_ever`.
 A run now counts only if its records come at least half as fast as the good ones did: `stray_lines_between_the_batches_of_a_good_shipper_are_no_gap`.
 
-`a_log_in_which_most_lines_have_never_been_records_blinds_no_site` shows what is left, and is expected to fail.
+`a_log_in_which_most_lines_have_never_been_records_blinds_no_site` showed what was left, and was expected to fail.
+
+**The later fix.** [Sources now say what they cover](../sources.md). Rejected lines count by weight, and their gap has their size. Lines that are no records look like requests in a new format, so they must be filtered out before they are shipped, and that test is dropped.

@@ -15,8 +15,11 @@ At first any restart counted as a return, so a site that crashed every second ke
 
 **Cost.** A true fall at such a site waits as it does in any gap.
 
-**What is left.** With `by`, a fall against the past still pages, after a restart too. The leader has no sums of a calm key under such a rule, so it has nothing to fill the gap with. `a_gap_pages_no_calm_key_for_a_fall_against_the_past` is expected to fail.
+**What that left.** With `by`, a fall against the past still pages, after a restart too. The leader has no sums of a calm key under such a rule, so it has nothing to fill the gap with. `a_gap_pages_no_calm_key_for_a_fall_against_the_past` was expected to fail.
 
 A quick restart just after the return still pages both rules, for 10 s. A tester of the fixes showed it in 5 of 5 runs, with `quick-restart-after-a-return-pages`: a kill 0.4 s after a pause of 8 s. 408d672c does the same, and with no kill nothing pages.
 The unnoticed restart takes the place of the noticed return, so the drained sums replace the stand-in. The mend for crash loops (69ff8f64) brought that back, and was kept, since its bug lost pages.
-`a_quick_restart_just_after_a_pause_pages_no_low_total` is expected to fail.
+`a_quick_restart_just_after_a_pause_pages_no_low_total` was expected to fail.
+
+**The later fix.** [Sources now say what they cover](../sources.md). A woken site reports the hole in its first tick, and the backlog fills it. `a_quick_restart_just_after_a_pause_pages_no_low_total` passes.
+`a_gap_pages_no_calm_key_for_a_fall_against_the_past` is expected to fail still, for a hole that no backlog fills.
