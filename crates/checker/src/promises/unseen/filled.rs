@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
+use safezone_coordinator::json::State;
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::Window;
 use safezone_zones::Condition;
@@ -76,6 +77,7 @@ impl Values<'_> {
                 let fills = self.fills(alert, site, held, look, &standing, (most_words, !is_barred))?;
                 for own in self.at_hand(alert, site, held, look)? {
                     all.extend(fills.iter().map(|fill| added(&own, fill, 1.0)));
+                    all.extend(self.evened(alert, site, held, look, &own));
                 }
             }
             all.dedup();
@@ -107,6 +109,23 @@ impl Values<'_> {
             fills.extend(words.all.iter().take(most_words).map(|word| self.part_of(word, &weights)));
         }
         Some(fills)
+    }
+
+    /// Under a comparison of windows, the sums of a site with holes and no last word are stretched, or left out if it lacks a whole window.
+    fn evened(&self, alert: &Alert, site: &Site, held: Held, look: &Look, sums: &[i128]) -> Vec<Sums> {
+        let windows = &self.case.oracle.rule.windows;
+        let Held::Sight(sight @ Sight::AtHand(_), Some(departure)) = held else { return Vec::new() };
+        if windows.iter().all(|it| *it == windows[0]) || !self.may_lack_word(alert, departure, look) {
+            return Vec::new();
+        }
+        let evened = |sight: &Sight| {
+            let Sight::AtHand(holes) = sight else { return None };
+            let had = Vec::from_iter(windows.iter().map(|it| 1.0 - uncovered(holes, it, look.tick)));
+            let has_each = had.iter().all(|part| *part > 0.0);
+            let weights = had.iter().map(|part| if has_each { 1.0 / part } else { 0.0 });
+            Some(self.part_of(sums, &Vec::from_iter(weights)))
+        };
+        site.reported_sights(look).chain([sight]).filter_map(evened).collect()
     }
 
     /// Some sums, each times its weight. A statistic of records takes a whole number of them.
@@ -164,16 +183,19 @@ impl Values<'_> {
                     .map(|it| (it.tick.0, Tick::at(it.at_ms).0 + 1))
             }
             None => {
-                let cuts = alert.changes().into_iter().filter_map(|seen| seen.status.cut_tick);
-                cuts.filter(|cut| cut + case.grace_ticks() <= before && self.was_complete(look, site, *cut))
-                    .max()
-                    .map(|cut| (cut, cut))
+                let cuts = alert.changes().into_iter().filter_map(|seen| {
+                    let cut = seen.status.cut_tick.filter(|cut| cut + case.grace_ticks() <= before)?;
+                    let is_whole = seen.status.status == State::Safe && seen.status.excluded_sites.is_empty();
+                    (is_whole && !alert.is_key || self.was_complete(look, site, cut)).then_some(cut)
+                });
+                cuts.max().map(|cut| (cut, cut))
             }
         };
         let first = Tick::at(case.record.from_ms).0.saturating_sub(case.news_ticks());
         let oldest = first.min(departure.lacking_since);
         let (mut since, heard_at) = heard(departure.lacking_since + 2).unwrap_or((oldest, 0));
-        if self.may_forget(heard_at, departure.unseen_ms.end + case.oracle.rule.span_ticks() * TICK_MS) {
+        let lacks_until_ms = departure.unseen_ms.end.saturating_add(case.oracle.rule.span_ticks() * TICK_MS);
+        if self.may_forget(heard_at, lacks_until_ms) {
             let stored = departure.lacking_since.saturating_sub(STORED_TICKS + case.grace_ticks());
             since = heard(stored).map_or(first.min(stored), |(tick, _)| tick).min(since);
         }
@@ -211,7 +233,7 @@ impl Values<'_> {
             let is_after_a_loss = || {
                 case.faults
                     .iter()
-                    .any(|it| is_loss(&it.kind) && (left_ms..at_ms - SLACK_MS).contains(&it.from_ms))
+                    .any(|it| is_loss(&it.kind) && (left_ms..=at_ms - SLACK_MS).contains(&it.from_ms))
                     && lost_ms.iter().any(|ms| {
                         ms.start == departure.unseen_ms.start || ms.start == departure.unseen_ms.end
                     })
