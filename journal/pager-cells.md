@@ -59,3 +59,4 @@ It now goes by the quickest of the last four answers, and by 1 ms before the fir
 - A page's annotations were filled in from the present table. When a row was removed, the resolution that this caused had lost the row's words. A page now falls back on the table as of its last change.
 - Explanations were kept in memory alone, and a restart changed them. They are saved with the tickets.
 - One of the first 150 seeds of the seeded test left a page open at Alertmanager. Its model never gave a keyed rule a status of its own, which the leader waits for before it resolves a page from before its own start. Every real term gives one, so the model now does too.
+- A new leader queued the newest pages first. An incident that opened in the midst of a storm then lay under the rest of it: with a million keys and a takeover every 3 s, one took 71 s at Alertmanager and 14 s at a webhook. Each rule now keeps the ids that rank before any storm, and they are queued first.
