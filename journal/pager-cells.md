@@ -60,3 +60,18 @@ It now goes by the quickest of the last four answers, and by 1 ms before the fir
 - Explanations were kept in memory alone, and a restart changed them. They are saved with the tickets.
 - One of the first 150 seeds of the seeded test left a page open at Alertmanager. Its model never gave a keyed rule a status of its own, which the leader waits for before it resolves a page from before its own start. Every real term gives one, so the model now does too.
 - A new leader queued the newest pages first. An incident that opened in the midst of a storm then lay under the rest of it: with a million keys and a takeover every 3 s, one took 71 s at Alertmanager and 14 s at a webhook. Each rule now keeps the ids that rank before any storm, and they are queued first.
+
+## Figures
+
+[Performance](../docs/performance.md#pages-in-a-storm) has the benchmark's. In its runs with takeovers, 240 incidents open beside a million keys, and 40 of them just as a term begins.
+
+| The slowest of the 240 | At `282028e6` | At `17f2d31e` |
+|---|--:|--:|
+| Alertmanager | **71 s**, and 13 had not come after 120 s | 0.74 s |
+| A plain webhook | **14 s** | 2.9 s |
+
+- All but the run of 0.74 s shared their three cores with other work for most of the time.
+- A takeover every 3 s slows the storm itself. By reading, each leader compares every open page with the store, and sends Alertmanager again what had not been shown for 2 s.
+- The leader saved 1 MiB of notes for the million, and 4 to 7 MiB with 40 takeovers.
+- The earlier pager gave the stand-in 700,000 pages in 23 s, in a release build with no standby. No run compares the two like for like.
+- The sources of `notify`, without their tests, went from 9,734 lines to 7,922. **The aim was 7,500.** The migration from the earlier notes is 336 of them.
