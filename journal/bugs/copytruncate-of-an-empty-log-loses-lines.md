@@ -1,6 +1,8 @@
 # `copytruncate` to an unknown place lost the lines of a stop in silence
 
-**Partly fixed.** Found by a tester of the connectors, with `copytruncate-olddir-loses-lines-silently`. ff81bee6 has it too.
+**Fixed.** A stop across which an empty log cannot be shown to be the same is reported as a loss: `an_empty_log_that_has_been_emptied_and_written_to_during_a_stop_is_a_loss`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors, with `copytruncate-olddir-loses-lines-silently`. ff81bee6 has it too.
 
 **How it showed.** The log was empty when `tail` stopped. It got 100 errors, and logrotate copied them to a distant `olddir` that `tail` had not been given. There was no warning and no gap, and the rule was SAFE.
 

@@ -1,6 +1,8 @@
 # A `scrape` that keeps dying before its second reading leaves its rules SAFE
 
-**Open.** Found by a tester of the connectors, with the script `crash-looping-scrape-is-safe`.
+**Fixed.** A first reading covers nothing, and `--state` keeps the last one: `a_restart_is_a_hole_without_a_state_and_loses_and_doubles_nothing_with_one`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors, with the script `crash-looping-scrape-is-safe`.
 
 **How it shows.** `scrape --every 5s` is killed 3 s after each start, and started again a second later. After 1,500 errors against a limit of 100, the rule is SAFE.
 

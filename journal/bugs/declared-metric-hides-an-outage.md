@@ -1,6 +1,8 @@
 # `scrape` took a failed exporter for up if it still declared its metric
 
-**Partly fixed.** Found by a tester of the connectors, with `declared-metric-hides-an-outage`.
+**Fixed.** `--up` names the series that speaks of health. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors, with `declared-metric-hides-an-outage`.
 
 **How it showed.** The page had `app_up 0`, a `# TYPE` line and no series. A live page resolved, and the outage's gains then paged as a surge. ff81bee6 has it too.
 

@@ -1,6 +1,8 @@
 # HAProxy's lines with long URLs are rejected
 
-**Partly fixed.** Found by a tester of the connectors, with the script `haproxy_lines_with_long_urls_are_rejected`.
+**A stated bias.** A user whose first or last word is a dash is rejected and counted: `a_user_whose_last_word_is_a_dash_is_rejected_and_counted`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors, with the script `haproxy_lines_with_long_urls_are_rejected`.
 
 **How it showed.** A third of the requests failed on a query of 1,000 bytes, and the rule was SAFE.
 

@@ -1,6 +1,8 @@
 # A log format's last variable took in the rest of the line
 
-**Partly fixed.** Under `$status $http_x_cache`, nginx writes `200 Miss oslo` both for the header `Miss oslo` and for `Miss` with a further field that the format does not name.
+**A stated bias.** An unquoted last text is the rest of the line: `a_further_word_is_part_of_an_unquoted_last_header_and_not_of_a_quoted_one`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Under `$status $http_x_cache`, nginx writes `200 Miss oslo` both for the header `Miss oslo` and for `Miss` with a further field that the format does not name.
 The two need different readings, so [the format decides](../one-reading-of-a-line.md): its last text is the rest of the line. The case that was found is no longer silent. Where that rest ends as a further field
 usually does, in a number, a dash or a quoted text, the line is rejected and `tail` says where the quotes go.
 `a_last_header_is_the_rest_of_the_line_unless_that_ends_as_a_further_field_would` tests both sides. What follows is the earlier fix, whose code is gone.

@@ -1,6 +1,8 @@
 # One series that was NaN made `scrape` drop the whole page
 
-**Partly fixed.** Found by a tester of the connectors, with the script `one-nan-series-blinds-scrape`. ff81bee6 has it too.
+**Fixed in `scrape`.** Such a series says so in a record of its own, and `scrape` stays up: `a_series_says_so_at_each_reading_while_it_is_no_number`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors, with the script `one-nan-series-blinds-scrape`. ff81bee6 has it too.
 
 **How it showed.** An exporter printed NaN or -1 for one database's counter. Half of another's queries failed, and Prometheus fired. The rule was UNCERTAIN with `source_down`, and paged nobody.
 

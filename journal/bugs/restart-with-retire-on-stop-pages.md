@@ -1,6 +1,8 @@
 # With `--retire-on-stop`, a restart of a shipper paged a low total
 
-**Partly fixed.** The packaged `tail` is mended, and others need the right signal. Found by testers of the connectors and of the operator's tools, with `retire` and `shippers retire slowly`.
+**Fixed.** A signal no longer retires a source at once. It says that it is leaving, and the site waits for `unseen_for`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+The packaged `tail` is mended, and others need the right signal. Found by testers of the connectors and of the operator's tools, with `retire` and `shippers retire slowly`.
 
 **How it showed.** A restart of 9 to 15 s paged a `below` total.
 

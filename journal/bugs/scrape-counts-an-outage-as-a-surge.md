@@ -1,6 +1,8 @@
 # What a metric gained while it was off the page counted as a surge
 
-**Partly fixed.** Found by the outside review of ff81bee6. Its script is `scrape_counts_an_outage_as_a_surge`.
+**Fixed.** What a series gained off the page is spread over that time, and its absence is no outage: `what_a_metric_gains_while_it_is_off_the_page_has_its_true_age`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by the outside review of ff81bee6. Its script is `scrape_counts_an_outage_as_a_surge`.
 
 **How it showed.** A steady 100 a second read as 260. If one of several metrics left the page, which has no script, its rules were also SAFE meanwhile.
 

@@ -1,6 +1,8 @@
 # `scrape` silently dropped a first count as another collector recovered
 
-**Partly fixed.** Found by a tester of the connectors, as the case `unrelated` of `leads`.
+**Fixed.** A metric that appears counts from 0, and no series speaks of health unless `--up` names it. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors, as the case `unrelated` of `leads`.
 
 **How it showed.** A counter first appeared at 50 in the reading in which an unrelated failure ended. The rule stayed SAFE.
 

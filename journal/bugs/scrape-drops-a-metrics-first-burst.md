@@ -1,6 +1,8 @@
 # A metric's first burst was dropped
 
-**Partly fixed.** Found by a tester of the connectors' fixes, and caused by 4dac07eb. Its script is `scrape_drops_a_metrics_first_burst`.
+**A stated bias.** A metric that appears counts from 0, whatever its size: `a_metric_that_is_printed_late_counts_from_zero_whatever_its_size`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors' fixes, and caused by 4dac07eb. Its script is `scrape_drops_a_metrics_first_burst`.
 
 **How it showed.** A counter that first appeared with 500, beside 100 other requests, counted nothing.
 

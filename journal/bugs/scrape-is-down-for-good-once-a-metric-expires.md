@@ -1,6 +1,8 @@
 # A metric that expired left its source down for good
 
-**Partly fixed.** Found by a tester of the connectors' fixes, and caused by 4dac07eb. Its script is `scrape_is_down_for_good_once_a_metric_expires`.
+**Fixed.** The tests of pace are gone, and only `--up` speaks of health. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors' fixes, and caused by 4dac07eb. Its script is `scrape_is_down_for_good_once_a_metric_expires`.
 
 **The cause.** Exporters drop idle metrics, and every absence had become a gap.
 

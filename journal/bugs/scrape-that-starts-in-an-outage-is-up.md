@@ -1,6 +1,8 @@
 # A `scrape` that started in its exporter's outage was up
 
-**Partly fixed.** Found by a tester of the connectors, with `scrape-restart-in-an-outage-is-safe`. ff81bee6 has it too.
+**Fixed.** `--up` names the series that speaks of health: `a_page_that_is_cut_short_or_says_that_its_exporter_is_down_counts_for_nothing`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors, with `scrape-restart-in-an-outage-is-safe`. ff81bee6 has it too.
 
 **How it showed.** The page had `nginx_up 0`, and only declared its counter. After a restart of `scrape` the rule was SAFE, and its page resolved. When the exporter was back, its 600 old errors paged again.
 

@@ -1,6 +1,8 @@
 # `tail` joins half a line, whose end was dropped, to the next line
 
-**Partly fixed.** Found by a tester of the fixes, with the script `tail_glues_a_dropped_half_line_to_the_next_line`.
+**Fixed.** Half a line is joined to nothing: `half_a_line_is_sent_as_cut_short_after_a_truncation_and_spoils_no_other_line`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the fixes, with the script `tail_glues_a_dropped_half_line_to_the_next_line`.
 
 **How it shows.** The copy that `copytruncate` makes ends in half a line, whose end is written before the truncation. The emptied log's first whole line is then rejected: 199 of 200 count. It came with c2c4382e, and ff81bee6 counts 200.
 

@@ -1,6 +1,8 @@
 # `tail` sends a log again if an edit has left nothing of its lines
 
-**Partly fixed.** With times, only the last timestamp's lines repeat: `rewriting_every_line_loses_no_new_one_and_repeats_only_those_of_the_last_time`. Without times, a log that was cut to 98 lines and gained 8 is byte for byte one that was emptied and gained 106. `tail` sends it, which cannot hide an incident, and warns of a break. See [following a log](../tail.md#a-log-only-grows).
+**A stated bias.** A log without times is sent again after a break, so that no new line is lost: `an_edited_log_without_times_is_sent_again`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+With times, only the last timestamp's lines repeat: `rewriting_every_line_loses_no_new_one_and_repeats_only_those_of_the_last_time`. Without times, a log that was cut to 98 lines and gained 8 is byte for byte one that was emptied and gained 106. `tail` sends it, which cannot hide an incident, and warns of a break. See [following a log](../tail.md#a-log-only-grows).
 
 `an_edited_log_without_times_is_not_sent_again` shows what is left, and is expected to fail.
 

@@ -1,6 +1,8 @@
 # After a rotation with `extension`, `tail` sends another log too
 
-**Partly fixed.** Found by a tester of the fixes, with the script `tail_sends_another_log_after_an_extension_rotation`.
+**Fixed.** No name is learnt: `another_log_with_the_name_of_the_next_rotation_is_not_sent`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the fixes, with the script `tail_sends_another_log_after_an_extension_rotation`.
 
 **How it shows.** `access.log` and `access.8080.log` are rotated together with `create` and `extension .log`. From then on the first one's `tail` sends both, 1,000 lines for 600, and a rule fires falsely. It came with c2c4382e, and ff81bee6 counts 600.
 

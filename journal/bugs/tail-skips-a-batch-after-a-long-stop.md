@@ -1,6 +1,8 @@
 # `tail` skipped a batch after a long stop, or a file with another's first 4 KiB
 
-**Partly fixed.** A site keeps each shipper's last batch, and `tail` compares whole files.
+**Fixed.** A file that may be a copy or new is reported as a loss: `a_file_without_times_that_may_be_a_copy_of_a_deleted_archive_is_a_hole`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+A site keeps each shipper's last batch, and `tail` compares whole files.
 
 Found by the outside review of ff81bee6, as `tail_skips_a_batch_after_a_long_stop`.
 

@@ -1,6 +1,8 @@
 # `tail` skips a file behind a link that has moved on twice
 
-**Open.** Found by a tester of the connectors, with the script `tail-skips-a-file-behind-a-link`. ff81bee6 loses the lines too, but logs a warning.
+**Fixed.** It is read under `--rotated`, and is a loss without: `a_link_that_moves_on_by_several_files_during_a_stop_is_a_loss`. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the connectors, with the script `tail-skips-a-file-behind-a-link`. ff81bee6 loses the lines too, but logs a warning.
 
 **How it shows.** The log is a link to `access.HOUR.log` or `HOUR/access.log`, as cronolog keeps it. During a stop it moves twice. The hour between has all the failures, is never sent, and the rule is SAFE.
 

@@ -1,6 +1,8 @@
 # Upgrading `scrape` pages for its old `instance`
 
-**Open.** Found by a tester of the operator's tools. Its script is `upgrading_scrape_pages_for_its_old_instance`.
+**Closed.** The default has been released, and stays as it is. Only an upgrade from before b222729a renames the key. [The connectors](../connectors.md) has the design. What follows is from before that.
+
+Found by a tester of the operator's tools. Its script is `upgrading_scrape_pages_for_its_old_instance`.
 
 **How it showed.** Under `by = ["instance"]`, a rule for silence paged for `127.0.0.1:PORT`, and an open incident paged again.
 

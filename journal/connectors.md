@@ -1,0 +1,67 @@
+# The connectors count their input, or leave a hole
+
+At b222729a, `tail` and `scrape` guessed. `tail` learnt the names of rotations from the files that it happened to find, and told ports from rotations by how far they
+had counted. `scrape` judged an exporter by any series whose name ended in `_up`, and a metric that came or went by its size and its pace. Sixteen known issues came from that,
+and each fix had moved one to its twin. Neither could say which time it had covered, so a site dated all that they sent by its arrival.
+
+## What replaced each guess
+
+| The guess | Now |
+|---|---|
+| Four learnt namings, their shapes, and how far their numbers have counted | A fixed list of names, or `--rotated`. A search still finds the file that was being read, since its content proves that. Having to search after a stop is a loss |
+| Whether half a line and the next one read as a record together | They are never joined |
+| `NAME_up` and `NAME_collector_success`, counted from page to page | `--up` |
+| A metric is hidden if it appears with a thousand times the others' gain, or leaves sooner than its longest pause | It counts from 0, and its absence says nothing |
+| A source's identity from the boot, the network namespace and the folder's inode | A name, and a random id for each process |
+
+## A metric that appears
+
+| Option | An errors counter that is printed with its first error | A counter that a failure hid when `scrape` first started |
+|---|---|---|
+| Count from the first sample, as Prometheus does | The first burst is lost. That is plain use: Go's client prints no vector that has no series | Right |
+| **Count from 0** | Right | Its past counts for one window. That takes a first start, with no state, during a failure, with no `--up` |
+
+The second is also the rule for a new series, so there is one rule.
+
+## Dating a line
+
+A line is dated by its own time, clamped to the time in which it can have been written. While `tail` watches, that is the last 100 ms, so no time is read at all.
+
+- **Lines with no usable time** are spread by their bytes up to the file's mtime. That also dates a backlog of nothing but timeouts, if the stop was shorter than they were.
+- **A flush** is lines that appear together, and whose times span over 2 s *of the silence before them*. The span alone would not do: one timeout followed by a fresh line spans a minute.
+- **The trail lapses** after twice its span. With a lasting trail, a rule whose window is shorter would never see an outage. Ending it at the next short flush was rejected on paper, since a second worker's flush comes just after the first.
+- **A batch may stand for a 300th of its age**, once that is over 2 s. With 2 s throughout, a `scrape` that was away for a month would send 1.3 million batches, and it now sends under 3,000.
+- **Each increase rounds at its own phase.** Rounding all of them down would put 3,000 series that gained one each into the last batch. Each of 30 batches now has 100 of them, within 3.
+
+## How a loss is told
+
+We first left every loss as an interval that is never covered, and nothing else. The test on real processes that deletes a log during a stop then stayed SAFE throughout, since a closed hole forbids no SAFE.
+A loss while `tail` was away or behind can hide a whole failure, so it is also reported, which is a lease of doubt. A log that is emptied while it is watched leaves only its hole, or each night's `copytruncate` would make rules UNCERTAIN.
+
+## Patterns
+
+Each log keeps a chain of its own, and one batch takes lines from all of them, merged by time. One set of cursors over all files would have been smaller, but the rules for breaks rest on there being one newest file.
+A chain leaves a file alone if another has it open. Equal content alone is not enough for a file that matches the pattern, since two logs may have the same lines.
+
+A date in a log's name is taken as a pattern. Reporting the source as down at midnight would need the same guess, and count nothing.
+
+## What the seeded test found
+
+It draws one of seven ways of rotating, with a name, compression and deletion, declared or not, and kills and stops `tail` between any two steps. All the hand-written tests passed before it was first run. Of its first 200 seeds, 19 failed:
+
+| Seeds | Cause | Cure |
+|--:|---|---|
+| 10 | Under `renamecopy` the log is `NAME.tmp` for a while. A restart then lost it, and sent its copy from the start | That name is always a rotation |
+| 6 | A pattern matched both a link and its file, and two chains took turns at them | A link to another match is no log |
+| 1 | A copy that matched the pattern was sent again. We did not trace it, and it went with this cure | Content counts for a file that is not a log by its path |
+| 1 | An empty log was written to and emptied between two looks | That is a hole also while it is watched |
+| 1 | The log was empty at a stop, its file was deleted, and a later rotation passed for it | Only its own inode, or an older rotation that is still there, is proof |
+
+## Padded columns
+
+Taking each run of spaces as one, for any line that cannot be read, failed the test against a real nginx at its first seed: a client's spaces had given a line two readings, and without them it had one wrong one.
+A line that nginx wrote always has a reading. So spaces are dropped only from a line that has none, or whose readings part between two names of one's own. That passes 100 seeds.
+
+## What it cost
+
+The aim was no more lines than before, and that is missed. Without tests, the two had 3,487 lines, and have LINES. What was deleted is outweighed by what they could not do before: patterns, dating, `scrape`'s state, and a parser and a client that read what Prometheus reads.
