@@ -207,9 +207,15 @@ fn halves(records: &Bytes) -> Option<[Bytes; 2]> {
 pub struct Flaws {
     total: Answer,
     warned: Option<Instant>,
+    /// What to do about rejected lines.
+    advice: Option<&'static str>,
 }
 
 impl Flaws {
+    pub fn with_advice(advice: &'static str) -> Self {
+        Self { advice: Some(advice), ..Self::default() }
+    }
+
     pub fn note(&mut self, answers: Vec<Answer>) {
         let Answer { rejected, late, unreadable, errors, .. } = &mut self.total;
         for answer in answers {
@@ -222,8 +228,16 @@ impl Flaws {
             && self.warned.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL)
         {
             let first = errors.first().map(|problem| &*problem.reason);
-            tracing::warn!(rejected, late, unreadable, first, "the site could not use all of the lines");
-            *self = Self { total: Answer::default(), warned: Some(Instant::now()) };
+            let advice = self.advice.filter(|_| *rejected > 0);
+            tracing::warn!(
+                rejected,
+                late,
+                unreadable,
+                first,
+                advice,
+                "the site could not use all of the lines"
+            );
+            (self.total, self.warned) = (Answer::default(), Some(Instant::now()));
         }
     }
 }

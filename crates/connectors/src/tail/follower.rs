@@ -11,6 +11,7 @@ use safezone_ingest::whole_records_len;
 use safezone_net::files;
 
 use super::TailArgs;
+use super::breaks::split;
 use super::chain::{Chain, Place};
 use super::pattern::Logs;
 use super::source::{Fingerprint, Source};
@@ -48,11 +49,17 @@ impl Follower {
         if is_first {
             state.timeline = Timeline::at(state.clock.now_ms());
         }
+        let mut args = args.clone();
+        args.rotated.logs = logs.pattern.clone();
         let chain = |(log, place): &(String, Place)| {
-            let log = if logs.is_one() && state.places.len() == 1 { logs.path.clone() } else { log.into() };
+            let log = if logs.pattern.is_none() && state.places.len() == 1 {
+                logs.path.clone()
+            } else {
+                log.into()
+            };
             Chain::new(log, args.log_format.clone(), args.rotated.clone(), place.clone())
         };
-        let (chains, args, files) = (state.places.iter().map(chain).collect(), args.clone(), Vec::new());
+        let (chains, files) = (state.places.iter().map(chain).collect(), Vec::new());
         let mut follower =
             Self { args, logs, state, saved_ms: None, chains, files, has_own_stream: false, failure: None };
         if follower.state.logs != follower.logs.description() {
@@ -71,7 +78,7 @@ impl Follower {
             return Ok(());
         }
         let known = BTreeSet::from_iter(self.chains.iter().map(|chain| chain.log.clone()));
-        let logs = self.logs.among(&files, self.args.rotated.patterns.is_empty(), &known);
+        let logs = self.logs.among(&files, &self.args.rotated, &known);
         let is_given = |log: &PathBuf| logs.iter().any(|it| it.canonicalize().is_ok_and(|it| it == *log));
         // A log that no longer matches is followed until its files are gone, unless it was given by an earlier pattern.
         self.chains.retain(|it| {
@@ -137,18 +144,25 @@ impl Follower {
                 Ok(()) => readable.push(index),
                 Err(error) => self.failure = Some(cannot_read(&chain.log, error)),
             }
-            if let Some(loss) = chain.loss.take() {
-                self.state.timeline.lose_until(now_ms, loss);
-                self.saved_ms = None;
-            }
         }
         let (lines, chosen_earlier_ms) = match self.in_flight()? {
             Some(lines) => (lines, Some(self.state.chosen_ms)),
             None => (self.choose(now_ms, &readable)?, None),
         };
+        if let Some(loss) = self.chains.iter_mut().filter_map(|chain| chain.loss.take()).max() {
+            self.state.timeline.lose_until(now_ms, loss);
+            self.saved_ms = None;
+        }
         self.save().context("cannot keep --state")?;
+        let is_kept = |line: &&[u8]| !self.args.skip.iter().any(|it| it.is_match(line.trim_ascii_end()));
+        let is_any = !lines.is_empty();
+        let lines = if self.args.skip.is_empty() {
+            lines
+        } else {
+            Vec::from_iter(split(&lines).filter(is_kept)).concat()
+        };
         let State { stream, number, .. } = self.state;
-        Ok((!lines.is_empty()).then(|| Batch { stream, number, lines: lines.into(), chosen_earlier_ms }))
+        Ok(is_any.then(|| Batch { stream, number, lines: lines.into(), chosen_earlier_ms }))
     }
 
     /// That of the batch in flight, or else of all the time for which there is nothing more to send.

@@ -37,6 +37,8 @@ pub struct Inflater {
     is_exhausted: bool,
     /// Where in the file the last member begins that was found damaged.
     damaged_at: Option<u64>,
+    /// Where in the text the last part of it is missing.
+    pub gap_at: Option<u64>,
 }
 
 struct Member {
@@ -151,6 +153,7 @@ impl Inflater {
             (Err(error), _) if error.raw_os_error().is_some() => return Err(error),
             (Err(_), Some(next)) => {
                 // Half a line must not spoil the next one. The site rejects it, and counts that.
+                self.gap_at = Some(self.text_end());
                 self.text.push(b'\n');
                 (self.damaged_at, self.member_offsets) = (Some(start), (next, self.text_end()));
             }

@@ -50,6 +50,9 @@ pub struct TailArgs {
     /// cloudfront, or an nginx log_format
     #[arg(long, value_name = "FORMAT", default_value = "combined", env = "SAFEZONE_LOG_FORMAT")]
     pub log_format: LogFormat,
+    /// Leave out the lines that match this regular expression, such as a container's own messages. It may be given several times
+    #[arg(long, value_name = "REGEX", env = "SAFEZONE_SKIP")]
+    pub skip: Vec<regex::bytes::Regex>,
     // Off by default. It counts the lines that were written before the first run. That gain was not measured. It is
     // off because a long log takes a while to send, and the site lacks the new lines meanwhile. Turn it on for a trial,
     // or for a log that has only just begun. No journal entry covers it.
@@ -86,7 +89,10 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
 async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower) -> anyhow::Result<()> {
     // It is the site that reads the lines, since only it knows which fields are declared.
     let format = String::from_iter(form_urlencoded::byte_serialize(args.log_format.as_str().as_bytes()));
-    let (parameters, mut flaws) = (format!("check_age=true&log_format={format}"), Flaws::default());
+    let (parameters, mut flaws) = (
+        format!("check_age=true&log_format={format}"),
+        Flaws::with_advice("if some are no requests, leave those out with --skip"),
+    );
     let (mut was_well, mut was_down, mut covered) = (Instant::now(), false, None::<Instant>);
     loop {
         let next = follower.next();

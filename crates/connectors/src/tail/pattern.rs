@@ -10,7 +10,7 @@ use anyhow::Context;
 use glob::{MatchOptions, Pattern};
 use regex::Regex;
 
-use super::rotations::{is_usual, uncompressed};
+use super::rotations::{Rotated, uncompressed};
 
 /// A day, perhaps with a time, as Tomcat, cronolog and rotatelogs put into a log's name.
 static DATE: LazyLock<Regex> = LazyLock::new(|| {
@@ -21,7 +21,7 @@ static DATE: LazyLock<Regex> = LazyLock::new(|| {
 /// What `tail` was given: one log, or a pattern.
 pub struct Logs {
     pub path: PathBuf,
-    pattern: Option<Pattern>,
+    pub pattern: Option<Pattern>,
     /// Whether the path is that of one log, even if its date stands for every other.
     pub names_a_log: bool,
 }
@@ -49,43 +49,40 @@ impl Logs {
         any_date.unwrap_or_else(|| self.path.display().to_string())
     }
 
-    pub fn is_one(&self) -> bool {
-        self.pattern.is_none()
-    }
-
-    /// The paths that match, and the files that are named like their rotations.
+    /// The paths that match, and those that begin as a match does.
     pub fn files(&self) -> Vec<PathBuf> {
         let Some(pattern) = &self.pattern else { return vec![self.path.clone()] };
         let files = glob::glob(&format!("{}*", pattern.as_str().trim_end_matches('*')));
         files.into_iter().flatten().flatten().collect()
     }
 
-    /// The logs among those files. A file is none if it has the usual name of another's rotation, or is a link to another.
-    /// A log that has been compressed is one although it is gone.
+    /// The logs among those files. A file is none if it is a link to another, or is the rotation of another, which may be
+    /// `known` and missing just now. A log that has been compressed is one although it is gone.
     pub fn among(
         &self,
         files: &[PathBuf],
-        has_usual_names: bool,
+        rotated: &Rotated,
         known: &BTreeSet<PathBuf>,
     ) -> BTreeSet<PathBuf> {
         let Some(pattern) = &self.pattern else { return files.iter().cloned().collect() };
         let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
-        let is_match = |path: &Path| pattern.matches_path_with(path, options);
+        let is_match = |path: &PathBuf| pattern.matches_path_with(path, options);
         let log_of = |file: &PathBuf| {
-            let name = file.file_name()?.to_str()?;
-            let starts =
-                name.match_indices(['.', '-', '_']).map(|(end, _)| file.with_file_name(&name[..end]));
-            let mut logs = starts.filter(|log| has_usual_names && is_match(log) && is_usual(file, log));
-            let log =
-                logs.find(|log| known.contains(log) || log.is_file() || log.ends_with(uncompressed(name)));
-            log.or_else(|| Some(file.clone()).filter(|it| is_match(it) && it.is_file()))
+            let plain = PathBuf::from(uncompressed(file.to_str()?));
+            let is_compressed =
+                is_match(&plain) && (!is_match(file) || known.contains(&plain) || plain.is_file());
+            Some(if is_compressed { plain } else { file.clone() }).filter(is_match)
         };
-        let mut logs = Vec::from_iter(BTreeSet::from_iter(files.iter().filter_map(log_of)));
+        let mut logs = Vec::from_iter(files.iter().filter(|it| it.is_file()).filter_map(log_of));
         // Of two hard links, the one with the longer name has the date.
         logs.sort_by_cached_key(|log| (log.is_symlink(), Reverse(log.as_os_str().len())));
         let mut inodes = HashSet::new();
-        logs.into_iter()
-            .filter(|log| log.metadata().map_or(true, |it| inodes.insert((it.dev(), it.ino()))))
-            .collect()
+        logs.retain(|log| log.metadata().map_or(true, |it| inodes.insert((it.dev(), it.ino()))));
+        let is_rotation = |file: &PathBuf| {
+            let mut others =
+                logs.iter().chain(known).filter(|it| it.as_os_str().len() < file.as_os_str().len());
+            others.any(|log| log.parent() == file.parent() && rotated.is_of(file, log))
+        };
+        logs.iter().filter(|log| !is_rotation(log)).cloned().collect()
     }
 }

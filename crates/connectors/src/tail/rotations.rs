@@ -33,6 +33,9 @@ pub struct Rotated {
     /// A further directory for rotations with those usual names, as logrotate's olddir
     #[arg(long = "olddir", value_name = "DIR")]
     pub old_dirs: Vec<PathBuf>,
+    /// The pattern of the logs, if there is one. What that matches is wanted anyway, so `access.2.log` is then a rotation.
+    #[arg(skip)]
+    pub logs: Option<Pattern>,
 }
 
 pub struct Rotation {
@@ -54,13 +57,34 @@ impl Rotation {
 }
 
 impl Rotated {
+    /// `access.log.1`, `access.log-20270104`, `access-20270104.log` and `access.log.2.gz` are the usual names for rotations
+    /// of `access.log`. `access.2.log` and `access.log.443` may be other logs.
+    pub fn is_usual(&self, path: &Path, log: &Path) -> bool {
+        let [name, log] = [path, log].map(|it| it.file_name().unwrap_or_default().to_string_lossy());
+        let (plain, (stem, extension)) =
+            (uncompressed(&name), log.split_at(log.rfind('.').unwrap_or(log.len())));
+        let is_wanted = || self.logs.as_ref().is_some_and(|it| it.matches_path(&path.with_file_name(plain)));
+        let is_date = |stamp: &str| stamp.bytes().filter(u8::is_ascii_digit).count() >= 6;
+        let within = plain.strip_prefix(stem).and_then(|rest| rest.strip_suffix(extension));
+        plain.strip_prefix(&*log).is_some_and(is_stamp)
+            || within.is_some_and(|it| is_stamp(it) && (is_date(it) || it.starts_with('.') && is_wanted()))
+    }
+
+    /// Whether a file beside a log is one of its rotations, by its name alone.
+    pub fn is_of(&self, path: &Path, log: &Path) -> bool {
+        match self.patterns.is_empty() {
+            true => self.is_usual(path, log),
+            false => is_named_after(path, log) && self.patterns.iter().any(|it| it.matches_path(path)),
+        }
+    }
+
     /// The rotations of a log that has these paths, of which the first is the one that was given.
     pub fn names(&self, logs: &[PathBuf]) -> io::Result<Names> {
         let mut paths =
             Vec::from_iter(self.patterns.iter().flat_map(|it| glob::glob(it.as_str())).flatten().flatten());
         for log in logs {
-            // Logrotate's `renamecopy` keeps it there until it has been copied.
-            paths.push(log.with_added_extension("tmp"));
+            // Logrotate's `renamecopy` keeps it as `NAME.tmp` until it has been copied.
+            paths.extend(COMPRESSED.into_iter().chain([".tmp"]).map(|it| log.with_added_extension(&it[1..])));
             let beside = self.patterns.is_empty().then(|| files::parent(log));
             for dir in beside.into_iter().chain(self.old_dirs.iter().map(PathBuf::as_path)) {
                 // Another directory that is gone, or that this user may not list, must not stop the log itself from being sent.
@@ -76,7 +100,7 @@ impl Rotated {
                             .flatten()
                             .flatten()
                             .map(|it| it.path())
-                            .filter(|it| is_usual(it, log)),
+                            .filter(|it| self.is_usual(it, log)),
                     ),
                 }
             }
@@ -112,17 +136,6 @@ pub fn list(
 pub fn paths_of(log: &Path) -> impl Iterator<Item = PathBuf> {
     let target = |link: &PathBuf| Some(files::parent(link).join(fs::read_link(link).ok()?));
     iter::successors(Some(log.to_owned()), target).take(1 + MAX_LINKS)
-}
-
-/// `access.log.1`, `access.log-20270104`, `access-20270104.log` and `access.log.2.gz` are the usual names for rotations of
-/// `access.log`. `access.2.log` and `access.log.443` may be other logs.
-pub fn is_usual(path: &Path, log: &Path) -> bool {
-    let [name, log] = [path, log].map(|it| it.file_name().unwrap_or_default().to_string_lossy());
-    let plain = uncompressed(&name);
-    let (stem, extension) = log.split_at(log.rfind('.').unwrap_or(log.len()));
-    let is_date = |stamp: &str| is_stamp(stamp) && stamp.bytes().filter(u8::is_ascii_digit).count() >= 6;
-    name != log && plain.strip_prefix(&*log).is_some_and(|rest| rest.is_empty() || is_stamp(rest))
-        || plain.strip_prefix(stem).and_then(|rest| rest.strip_suffix(extension)).is_some_and(is_date)
 }
 
 pub fn uncompressed(name: &str) -> &str {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -137,6 +138,11 @@ impl Source {
             );
         }
         Ok(text)
+    }
+
+    /// Whether some text is missing from this part of a gzip file's.
+    pub fn is_damaged_within(&self, offsets: Range<u64>) -> bool {
+        self.inflater.gap_at.is_some_and(|at| offsets.contains(&at))
     }
 
     /// As many whole lines as a batch has room for. A longer line goes in pieces, which the site turns away and counts.

@@ -11,7 +11,7 @@ use serde::de::IgnoredAny;
 
 use super::{Chain, LINGER, Link};
 use crate::tail::source::BATCH_BYTES;
-use crate::tail::timeline::Round;
+use crate::tail::timeline::{Loss, Round};
 
 impl Chain {
     /// The batch in flight, if its file is still there.
@@ -38,12 +38,13 @@ impl Chain {
     pub fn choose(&mut self, round: &mut Round) -> io::Result<Vec<u8>> {
         let (live, place, mut lines, mut has_chosen) =
             (self.live_identity(), &mut self.place, Vec::new(), false);
-        for Link { cursor, source, quiet_since } in &mut self.links {
+        for link in &mut self.links {
+            if has_chosen {
+                link.look_ahead()?;
+            }
+            let Link { cursor, source, quiet_since } = link;
             // A file's first lines wait for a survey, since it may have been rotated unseen while it seemed empty.
             let Some(source) = source.as_mut().filter(|_| !cursor.is_blank()) else { continue };
-            if has_chosen {
-                cursor.is_behind |= !source.read_lines(cursor.seen_bytes())?.is_empty();
-            }
             while !has_chosen {
                 let mut read = cursor.choose(source, &place.recent, round)?;
                 if read.is_empty() && !cursor.is_behind && Some(source.identity) != live {
@@ -57,6 +58,9 @@ impl Chain {
                     break;
                 }
                 source.sync();
+                if source.is_damaged_within(cursor.seen_bytes() - read.len() as u64..cursor.seen_bytes()) {
+                    self.loss = Some(Loss::Lines);
+                }
                 place.recent.note(&read, &self.format);
                 *quiet_since = None;
                 let unfinished;

@@ -146,8 +146,8 @@ impl Chain {
         self.find_own_files(&mut listing)?;
         self.find_copies(&mut listing)?;
         let doubt = self.doubt_after_log(&listing)?;
+        let has_lost_lines = self.has_lost_lines(&listing);
         let live = listing.live.take().filter(|live| !self.is_followed(live));
-        let has_lost_lines = self.has_lost_lines(&listing, live.is_some());
         let live = live.map(|live| self.link_for_new_log(live, doubt, &listing.live_head)).transpose()?;
         let is_edited = self.place.recent.is_repeated_at_start_of(&listing.live_head, &self.format);
         self.adopt_missed(listing, doubt, is_anothers)?;
@@ -168,19 +168,21 @@ impl Chain {
             );
         }
         self.links.extend(live);
-        Ok(())
+        // A rotated file may be deleted before its turn comes.
+        self.links.iter_mut().rev().skip(1).try_for_each(Link::look_ahead)
     }
 
     /// Whether a file that was found nowhere may have had unread lines, as the log always may. And if the log has gone unseen
     /// to a place that is not declared, so may its successors.
-    fn has_lost_lines(&self, listing: &Listing, has_successor: bool) -> bool {
+    fn has_lost_lines(&self, listing: &Listing) -> bool {
+        let has_left = listing.live.as_ref().is_none_or(|live| !self.is_followed(live));
         let is_gone = |link: &Link| link.source.is_none() && !link.cursor.is_blank();
         let is_declared = |Link { cursor, .. }: &Link| {
             let mut declared = listing.rotations.iter().filter(|it| it.is_declared);
             declared.any(|it| it.source.identity == cursor.identity || cursor.may_be_copied_as(&it.head))
         };
         let is_astray =
-            |log: &Link| has_successor && self.is_unwatched() && !log.cursor.is_blank() && !is_declared(log);
+            |log: &Link| has_left && self.is_unwatched() && !log.cursor.is_blank() && !is_declared(log);
         self.links.last().is_some_and(|log| is_gone(log) || is_astray(log))
             || self.links.iter().any(|link| is_gone(link) && link.cursor.is_behind)
     }
@@ -208,8 +210,8 @@ impl Chain {
         let is_older = |path: &PathBuf| {
             fs::metadata(path).and_then(|it| it.modified()).is_ok_and(|it| it <= self.place.looked)
         };
-        let may_be_rotated = is_found || !listing.live_head.is_empty() && self.rotated.patterns.is_empty();
-        Ok(may_be_rotated && !self.rotated.names(&self.paths())?.keys().any(is_older))
+        let may_be_rotated = is_found || !listing.live_head.is_empty();
+        Ok(may_be_rotated && !self.names()?.keys().any(is_older))
     }
 
     /// As if the process had been stopped for a while.
@@ -367,6 +369,14 @@ fn is_copy(rotation: &Rotation, heads: &[Vec<u8>]) -> bool {
 impl Link {
     fn new(cursor: Cursor, source: Option<Source>) -> Self {
         Self { cursor, source, quiet_since: None }
+    }
+
+    /// Notes if its file has lines that have not been chosen.
+    fn look_ahead(&mut self) -> io::Result<()> {
+        if let Some(source) = self.source.as_mut().filter(|_| !self.cursor.is_blank()) {
+            self.cursor.is_behind |= !source.read_lines(self.cursor.seen_bytes())?.is_empty();
+        }
+        Ok(())
     }
 
     /// Whether its file has been deleted or truncated, and no rotation has a copy that was made about then.

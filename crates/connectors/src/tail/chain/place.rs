@@ -90,7 +90,7 @@ impl Place {
 impl Chain {
     /// Passes over the rotations that are there now, and unless `from_start` over what the log holds.
     pub fn begin(&mut self, from_start: bool) -> io::Result<()> {
-        for rotation in rotations::list(|| self.rotated.names(&self.paths()), SystemTime::UNIX_EPOCH)? {
+        for rotation in rotations::list(|| self.names(), SystemTime::UNIX_EPOCH)? {
             self.place.finished.extend(rotation.source.identity.fingerprint());
             self.place.finish(&rotation.source)?;
         }

@@ -9,7 +9,7 @@ use safezone_net::files;
 use super::{Chain, Claims, Link};
 use crate::tail::breaks::time_at_end;
 use crate::tail::cursor::Cursor;
-use crate::tail::rotations::{self, Rotation, is_named_after};
+use crate::tail::rotations::{self, Names, Rotation, is_named_after, uncompressed};
 use crate::tail::source::{Fingerprint, Source};
 
 /// The file that a path leads to.
@@ -24,7 +24,7 @@ impl Chain {
         live: Option<&Source>,
         since: SystemTime,
     ) -> io::Result<Vec<Rotation>> {
-        let mut listed = rotations::list(|| self.rotated.names(&self.paths()), since)?;
+        let mut listed = rotations::list(|| self.names(), since)?;
         for cursor in self.links.iter().filter(|link| link.source.is_none()).map(|link| &link.cursor) {
             let mut files = listed.iter().map(|it| &it.source).chain(live);
             if !files.any(|it| it.head().is_ok_and(|head| cursor.may_be_in(it, &head))) {
@@ -38,13 +38,12 @@ impl Chain {
         Ok(listed)
     }
 
-    /// Those of the log, and where it led at the last survey if it is a link that has been pointed elsewhere since.
-    pub(super) fn paths(&self) -> Vec<PathBuf> {
-        let former = self.place.target.as_ref().filter(|_| self.place.target != target_of(&self.log));
-        rotations::paths_of(&self.log).chain(former.map(PathBuf::from)).collect()
+    pub(super) fn names(&self) -> io::Result<Names> {
+        self.rotated.names(&Vec::from_iter(rotations::paths_of(&self.log)))
     }
 
-    /// The files that are named after the log: in its directory, and in those within, above and beside that one.
+    /// The files that are named after the log, or after the one that it last led to: in its directory, and in those within,
+    /// above and beside that one.
     fn candidates(&self) -> impl Iterator<Item = PathBuf> {
         let entries =
             |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
@@ -54,9 +53,11 @@ impl Chain {
             let is_free = |dir: &PathBuf| log.file_name().is_some_and(|name| !dir.join(name).exists());
             let others = entries(&own).chain(entries(&above)).chain([above]).filter(is_free);
             let dirs = Vec::from_iter(self.rotated.old_dirs.iter().cloned().chain([own]).chain(others));
-            dirs.into_iter().flat_map(move |dir| entries(&dir)).filter(move |path| is_named_after(path, &log))
+            dirs.into_iter().flat_map(move |dir| entries(&dir)).filter(move |path| {
+                is_named_after(path, &log) || path.to_str().map(uncompressed) == log.to_str()
+            })
         };
-        self.paths().into_iter().skip(1).chain(self.paths().into_iter().flat_map(near))
+        rotations::paths_of(&self.log).chain(self.place.target.iter().map(PathBuf::from)).flat_map(near)
     }
 
     /// Another log may begin with the same banner, but not with the same kilobyte or the same dated line.

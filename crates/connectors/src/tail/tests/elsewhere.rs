@@ -167,8 +167,9 @@ fn a_log_that_was_empty_at_a_stop_is_found_in_its_olddir_or_is_a_loss() {
 
 #[test]
 fn the_usual_names_of_rotations_are_a_fixed_list() {
-    let is_usual = |name: &str| crate::tail::rotations::is_usual(name.as_ref(), "a.log".as_ref());
-    let rotations = "a.log.1 a.log.79.gz a.log.gz a.log-20270104 a.log_2027-01-04.xz a.log.1799539200 \
+    let is_usual =
+        |name: &str| crate::tail::rotations::Rotated::default().is_usual(name.as_ref(), "a.log".as_ref());
+    let rotations = "a.log.1 a.log.79.gz a.log-20270104 a.log_2027-01-04.xz a.log.1799539200 \
         a.log.20270104-185008 a-20270104.log a.2027-01-04T18-50-08.000.log.gz";
     let others = "a.log a.log.443 a.log.443.1 a.log.8080-20270104 a.2.log a.8080.log a.log.bak a.log1 a-api.log.1 ab.log.1";
     assert_eq!(rotations.split(' ').find(|name| !is_usual(name)), None);
@@ -213,7 +214,7 @@ fn another_log_with_the_name_of_the_next_rotation_is_not_sent() {
 
 #[test]
 fn new_lines_in_a_log_that_was_empty_are_no_hole_if_its_rotations_would_be_found() {
-    for (words, rotation) in [("@log --rotated none", "other"), ("@log", "log.1")] {
+    for (words, rotation) in [("@log --rotated @old/*", "old/any"), ("@log", "log.1")] {
         let mut bench = Bench::given(words);
         bench.write_old(rotation);
         bench.write("log", "");

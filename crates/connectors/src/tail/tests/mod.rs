@@ -539,3 +539,29 @@ fn a_gzip_member_that_is_cut_short_costs_only_its_own_last_lines() {
         assert_eq!(whole.len(), 300, "cut at {length}");
     }
 }
+
+#[test]
+fn what_a_gzip_member_lacks_is_a_loss_once() {
+    let cut = gzip(&numbered(100..200));
+    let (mut bench, mut follower) = Bench::having_sent(gzip(&numbered(0..100)));
+    bench.write("log", [&cut[..cut.len() / 2], &gzip(&numbered(200..300))].concat());
+    bench.drain(&mut follower);
+    assert!(follower.has_lost());
+    follower.state.timeline.acknowledge(follower.notice());
+    follower.close().unwrap();
+    bench.write("log", gzip(&numbered(300..400)));
+    let mut follower = bench.start();
+    bench.drain(&mut follower);
+    assert!(!follower.has_lost());
+}
+
+#[test]
+fn lines_that_it_is_told_to_skip_are_not_sent_and_hold_back_no_other() {
+    let mut bench = Bench::given("@log --skip ^x --skip z$");
+    let mut follower = bench.start();
+    bench.write("log", "x\n");
+    assert_eq!(bench.drain(&mut follower), "");
+    bench.write("log", "ax\nxa\nbz\r\nzb\n");
+    bench.send_one(&mut follower);
+    assert_eq!(bench.drain(&mut bench.start()), "ax zb");
+}

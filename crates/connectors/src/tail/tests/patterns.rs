@@ -116,15 +116,15 @@ fn half_a_line_of_one_log_is_not_joined_to_a_line_of_another() {
 }
 
 #[test]
-fn a_rotation_that_matches_the_pattern_is_not_read_again_once_its_log_is_done_with_it() {
+fn a_log_that_is_renamed_to_another_match_is_not_read_again_once_its_first_name_is_done_with() {
     let mut bench = Bench::given("@*.log");
     let mut follower = bench.start();
     bench.write("a.log", numbered(0..100));
     bench.drain(&mut follower);
-    bench.rename("a.log", "a.1.log");
+    bench.rename("a.log", "b.log");
     bench.drain(&mut follower);
     follower.close().unwrap();
-    bench.words = vec!["@a.?.log".into()];
+    bench.words = vec!["@b*.log".into()];
     bench.assert_counts(&mut bench.start(), 0..100);
 }
 
@@ -137,4 +137,25 @@ fn a_log_that_a_new_pattern_leaves_out_is_no_longer_followed() {
     ["a", "b"].into_iter().for_each(|name| bench.write(&format!("{name}.log"), format!("{name}2\n")));
     bench.words = vec!["@a.log".into()];
     assert_eq!(bench.drain(&mut bench.start()), "a a2 b");
+}
+
+#[test]
+fn a_number_before_the_extension_is_a_rotations_unless_there_are_none() {
+    for (words, expected) in [("@*.log", "a c"), ("@*.log --rotated none", "a b c")] {
+        let mut bench = Bench::given(words);
+        let logs = [("web.log", "a\n"), ("web.1.log", "b\n"), ("web-1.log", "c\n")];
+        logs.into_iter().for_each(|(name, _)| bench.write_old(name));
+        let mut follower = bench.start();
+        logs.into_iter().for_each(|(name, line)| bench.write(name, line));
+        assert_eq!(bench.drain(&mut follower), expected);
+    }
+}
+
+#[test]
+fn a_log_that_is_written_compressed_is_followed_under_a_pattern() {
+    let mut bench = Bench::given("@access*");
+    bench.write("access.log.gz", super::gzip("old\n"));
+    let mut follower = bench.start();
+    bench.write("access.log.gz", super::gzip("a\n"));
+    assert_eq!(bench.drain(&mut follower), "a");
 }
