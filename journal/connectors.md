@@ -30,8 +30,8 @@ A line is dated by its own time, clamped to the time in which it can have been w
 - **Lines with no usable time** are spread by their bytes up to the file's mtime. That also dates a backlog of nothing but timeouts, if the stop was shorter than they were.
 - **A flush** is lines that appear together, and whose times span over 2 s *of the silence before them*. The span alone would not do: one timeout followed by a fresh line spans a minute.
 - **The trail lapses** after twice its span. With a lasting trail, a rule whose window is shorter would never see an outage. Ending it at the next short flush was rejected on paper, since a second worker's flush comes just after the first.
-- **A batch may stand for a 300th of its age**, once that is over 2 s. With 2 s throughout, a `scrape` that was away for a month would send 1.3 million batches, and it now sends under 3,000.
-- **Each increase rounds at its own phase.** Rounding all of them down would put 3,000 series that gained one each into the last batch. Each of 30 batches now has 100 of them, within 3.
+- **A batch stands for a 50th of its age, from 0.5 s to 2 s, and beyond ten minutes for a 300th.** With 2 s at any age, a window of 12 s read 1,352 for a steady 1,200, since a batch leaves all at once. And with 2 s throughout, a `scrape` that was away for a month would send 1.3 million batches, and it now sends under 3,000.
+- **Each increase rounds at its own phase.** Rounding all of them down would put 3,000 series that gained one each into the last batch. Each batch now has its share of them, within 3.
 
 ## How a loss is told
 

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 
 /// The longest time that one batch of a recent backlog stands for.
 pub const BATCH_MS: u64 = 2_000;
-/// Only a window of up to ten minutes slides tick by tick, so an older batch may stand for this part of its age.
-const PARTS_OF_AN_AGE: u64 = 300;
 
-/// The longest time that one batch of this age stands for.
+/// The longest time that one batch of this age stands for. A batch leaves a window all at once, so that is a 50th of the
+/// shortest window that can still hold it, from half a second to [`BATCH_MS`]. Only a window of up to ten minutes slides
+/// tick by tick, so beyond that it is a 300th.
 pub fn longest_batch_ms(age_ms: u64) -> u64 {
-    BATCH_MS.max(age_ms / PARTS_OF_AN_AGE)
+    (age_ms / 50).clamp(500, BATCH_MS).max(age_ms / 300)
 }
 
 /// One moment by its own time and by the machine's two clocks.

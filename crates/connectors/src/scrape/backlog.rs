@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::longest_batch_ms;
 
+/// The increases of about a second go in one batch.
+const UNSPREAD_MS: u64 = 1_500;
 const MAX_PIECES: u64 = 1 << 12;
 /// The golden ratio, as a part of 2^64. Its multiples fill that range evenly.
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -40,6 +42,7 @@ impl Backlog {
     /// Its batches as NDJSON, oldest first, each with the time at which it ends. Only the last can be empty.
     pub fn batches(&self) -> impl Iterator<Item = (u64, Vec<u8>)> {
         let oldest_ms = self.increases.iter().filter(|it| it.is_gain()).map(|it| it.since_ms).min();
+        let oldest_ms = oldest_ms.filter(|oldest_ms| oldest_ms + UNSPREAD_MS < self.to_ms);
         let earlier = |end_ms: &u64| end_ms.checked_sub(longest_batch_ms(self.to_ms - end_ms));
         let is_needed = |end_ms: &u64| oldest_ms.is_some_and(|oldest_ms| *end_ms > oldest_ms);
         let ends =

@@ -248,7 +248,7 @@ fn only_the_series_that_up_names_speaks_of_health() {
 }
 
 #[test]
-fn increases_are_spread_evenly_in_batches_of_two_seconds_and_add_up_exactly() {
+fn increases_are_spread_evenly_in_batches_of_up_to_two_seconds_and_add_up_exactly() {
     let page = |n: f64| {
         let rare = String::from_iter((0..3000).map(|id| format!("rare{{id=\"{id}\"}} {}\n", n / 60.0)));
         read(
@@ -262,15 +262,21 @@ fn increases_are_spread_evenly_in_batches_of_two_seconds_and_add_up_exactly() {
     let batches = Vec::from_iter(
         counters.update(61_000, page(60.0)).batches().map(|(end_ms, lines)| (end_ms, parse(&lines))),
     );
-    assert!(batches.iter().map(|(end_ms, _)| *end_ms).eq((3_000..=61_000).step_by(2_000)));
+    let starts = [1_000].into_iter().chain(batches.iter().map(|(end_ms, _)| *end_ms));
+    let seconds =
+        Vec::from_iter(starts.zip(&batches).map(|(start_ms, (end_ms, _))| (end_ms - start_ms) as f64 / 1e3));
+    assert!(seconds.iter().all(|it| *it <= 2.0) && seconds.last() == Some(&0.5), "{seconds:?}");
     let part = |it: &Value| it["__weight__"].as_f64().unwrap() + it["__fraction__"].as_f64().unwrap_or(0.0);
-    for (name, each, tolerance) in [("rare", 100.0, 3.0), ("busy", 200.0, 0.0), ("slow", 0.025, 1e-12)] {
+    for (name, rate, tolerance) in [("rare", 50.0, 3.0), ("busy", 100.0, 1.0), ("slow", 0.0125, 1e-12)] {
         let of =
             |records: &[Value]| records.iter().filter(|it| it["__name__"] == name).map(part).sum::<f64>();
         let parts = Vec::from_iter(batches.iter().map(|(_, records)| of(records)));
-        assert!(parts.iter().all(|part| (part - each).abs() <= tolerance), "{name}: {parts:?}");
-        assert!((parts.iter().sum::<f64>() - 30.0 * each).abs() < 1e-9, "{name}");
+        let is_even =
+            parts.iter().zip(&seconds).all(|(part, seconds)| (part - rate * seconds).abs() <= tolerance);
+        assert!(is_even, "{name}: {parts:?}");
+        assert!((parts.iter().sum::<f64>() - 60.0 * rate).abs() < 1e-9, "{name}");
     }
+    assert_eq!(counters.update(62_100, page(61.0)).batches().count(), 1, "an ordinary reading");
 }
 
 #[test]
@@ -281,7 +287,7 @@ fn a_month_away_takes_a_few_thousand_batches() {
     let weights = Vec::from_iter(backlog.batches().map(|(_, lines)| weight(parse(&lines).iter())));
     assert_eq!(
         (weights.len() / 1000, weights.iter().sum::<u64>(), weights.last()),
-        (2, 259_200_000, Some(&200))
+        (2, 259_200_000, Some(&50))
     );
 }
 
