@@ -57,6 +57,15 @@ It draws one of seven ways of rotating, with a name, compression and deletion, d
 | 1 | An empty log was written to and emptied between two looks | That is a hole also while it is watched |
 | 1 | The log was empty at a stop, its file was deleted, and a later rotation passed for it | Only its own inode, or an older rotation that is still there, is proof |
 
+With those, the 200 passed, and 48 of 3,000 fresh seeds failed:
+
+| Cause | Cure |
+|---|---|
+| `*.log` also matched `a.1.log`, so that was both a rotation and a log. Half of the seeds were of this kind | Under a pattern that matches both, it is a rotation by its name |
+| New lines in a log that had been empty were no hole under `--rotated`, though the log may have been cut with no copy | The flag proves nothing |
+| A link had moved on twice, and the compressed file beside its last target passed for a declared rotation | That is only searched |
+| A rotated file was found with unread lines, and was deleted before its turn | The state notes that it has some |
+
 ## Padded columns
 
 Taking each run of spaces as one, for any line that cannot be read, failed the test against a real nginx at its first seed: a client's spaces had given a line two readings, and without them it had one wrong one.
@@ -64,4 +73,4 @@ A line that nginx wrote always has a reading. So spaces are dropped only from a 
 
 ## What it cost
 
-The aim was no more lines than before, and that is missed. Without tests, the two had 3,487 lines, and have LINES. What was deleted is outweighed by what they could not do before: patterns, dating, `scrape`'s state, and a parser and a client that read what Prometheus reads.
+The aim was no more lines than before, and that is missed. Without tests, the two had 3,487 lines, and have about 4,050. What was deleted is outweighed by what they could not do before: patterns, dating, `scrape`'s state, and a parser and a client that read what Prometheus reads.
