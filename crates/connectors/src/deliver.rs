@@ -47,6 +47,9 @@ pub struct Answer {
     /// Whether a rule has a use for records of the weight 0.
     #[serde(default)]
     pub counts_lines: bool,
+    /// The declared fields that hold a series' labels.
+    #[serde(default)]
+    pub series_fields: Vec<String>,
 }
 
 pub enum Delivery {

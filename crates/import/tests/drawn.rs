@@ -254,6 +254,7 @@ fn draw_samples(random: &mut StdRng, expr: &str) -> Samples {
 fn scraped(samples: &Samples, rules: &RuleSet) -> Vec<Value> {
     let (mut counters, mut input) = (Counters::default(), Vec::new());
     counters.naming_interval_ms = Some(0);
+    counters.series_fields = rules.series_fields().into_iter().map(|field| field.name).collect();
     let wanted = ["r", "e", "e_seconds", "h", "g"].map(String::from);
     for (reading, seconds) in (0..READINGS).zip((0..).step_by(10)) {
         let lines =
@@ -264,15 +265,7 @@ fn scraped(samples: &Samples, rules: &RuleSet) -> Vec<Value> {
                 .unwrap();
         let lines =
             Vec::from_iter(counters.update(1000 * seconds, page).batches().flat_map(|(_, lines)| lines));
-        for mut record in
-            serde_json::Deserializer::from_slice(&lines).into_iter::<Value>().map(Result::unwrap)
-        {
-            let labels = BTreeMap::from_iter(
-                ["a", "c"].map(|it| (it.to_owned(), record[it].as_str().unwrap_or("").to_owned())),
-            );
-            for field in rules.series_fields() {
-                record[&field.name] = json!(field.value(&labels));
-            }
+        for record in serde_json::Deserializer::from_slice(&lines).into_iter::<Value>().map(Result::unwrap) {
             input.push(json!({ "at": format!("{seconds}s"), "record": record }));
         }
     }

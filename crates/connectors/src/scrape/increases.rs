@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use safezone_rules::Decimal;
+use safezone_rules::series::SeriesField;
 use serde::{Deserialize, Serialize};
 
 use super::backlog::{Backlog, Increase};
@@ -21,6 +22,8 @@ const MEAN_DECIMALS: u8 = 6;
 struct Fields<'a> {
     #[serde(flatten)]
     labels: Option<&'a Labels>,
+    #[serde(flatten)]
+    series: Option<&'a Labels>,
     #[serde(skip_serializing_if = "Option::is_none")]
     le: Option<f64>,
     #[serde(rename = "__observed__", skip_serializing_if = "Option::is_none")]
@@ -59,6 +62,8 @@ pub struct Counters {
     /// After how long a series that stands still is named again, if it is to be named at all.
     pub naming_interval_ms: Option<u64>,
     named_ms: Option<u64>,
+    /// The names of the [`SeriesField`]s that each record gets.
+    pub series_fields: Vec<String>,
 }
 
 impl Counters {
@@ -69,13 +74,17 @@ impl Counters {
         let is_due = |interval_ms| self.named_ms.is_none_or(|named_ms| now_ms >= named_ms + interval_ms);
         let names_now = self.naming_interval_ms.is_some_and(is_due);
         self.named_ms = if names_now { Some(now_ms) } else { self.named_ms };
+        let series_fields = Vec::from_iter(self.series_fields.iter().filter_map(|it| SeriesField::named(it)));
         let mut earlier = std::mem::take(&mut self.metrics);
         for (metric, readings) in page.metrics {
             let is_first = !earlier.contains_key(&metric);
             let mut known = earlier.remove(&metric).unwrap_or_default();
             for (labels, reading) in readings {
+                let whole =
+                    Labels::from_iter(series_fields.iter().map(|it| (it.name.clone(), it.value(&labels))));
                 let fields = Fields {
                     labels: Some(&labels),
+                    series: Some(&whole),
                     names_all: self.naming_interval_ms.is_some(),
                     ..Fields::default()
                 };

@@ -29,7 +29,7 @@ pub use self::increases::Counters;
 use self::sample::Labels;
 use self::target::Exporter;
 use crate::clock::{BATCH_MS, Clock};
-use crate::deliver::{Batch, Delivery, Flaws};
+use crate::deliver::{Answer, Batch, Delivery, Flaws};
 use crate::shipper::{FAREWELL, Health, Notice, Shipper, SourceArgs, host_name};
 
 /// What a state begins with.
@@ -238,11 +238,13 @@ impl<'a> Scraper<'a> {
             from_ms = from_ms.max(to_ms);
             match self.shipper.deliver("weight_field=__weight__", &batch, notice).await? {
                 Delivery::Taken(answers) => {
-                    if let Some(longest_ms) = answers.iter().find_map(|it| it.longest_interval_ms) {
-                        self.interval_ms = self.args.every.min(longest_ms);
-                        let is_wanted = answers.iter().any(|it| it.counts_lines);
-                        self.state.counters.naming_interval_ms =
-                            is_wanted.then_some(longest_ms - self.interval_ms);
+                    if let Some(answer @ Answer { longest_interval_ms: Some(longest_ms), .. }) =
+                        answers.last()
+                    {
+                        self.interval_ms = self.args.every.min(*longest_ms);
+                        let Counters { naming_interval_ms, series_fields, .. } = &mut self.state.counters;
+                        *naming_interval_ms = answer.counts_lines.then_some(longest_ms - self.interval_ms);
+                        series_fields.clone_from(&answer.series_fields);
                     }
                     self.flaws.note(answers);
                 }

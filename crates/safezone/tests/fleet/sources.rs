@@ -201,3 +201,13 @@ async fn a_second_tail_that_is_run_for_a_moment_leaves_no_entry_behind() -> Resu
     service.wait()?;
     until_states(&cluster, &["down"]).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scraper_gives_the_field_that_holds_a_whole_series_if_a_rule_reads_it() -> Result<()> {
+    let field = "__series__without__instance";
+    let cluster =
+        start_with(&format!("fields.{field}.type = 'string'\n"), &format!("above = 10, by = ['{field}']"))
+            .await?;
+    let _scraper = scrape(&cluster, &[]).await?;
+    until(&cluster, "/v1/rules/r/groups", &format!("/groups/0/group/{field}"), r#"{c="a"}"#).await.map(drop)
+}

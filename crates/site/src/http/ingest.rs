@@ -63,6 +63,9 @@ pub struct Answer {
     /// With `source`: whether a rule adds up `__line__`, and so a use for records of the weight 0.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub counts_lines: bool,
+    /// With `source`: the declared fields that hold a scraped series' labels, such as `__series__`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub series_fields: Vec<String>,
 }
 
 impl Answer {
@@ -83,6 +86,7 @@ impl Answer {
             errors,
             longest_interval_ms: None,
             counts_lines: false,
+            series_fields: Vec::new(),
         }
     }
 }
@@ -232,8 +236,9 @@ impl Api {
         let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
         let claim = self.claim_of(&head.uri, true)?;
         let wishes = claim.as_ref().map(|_| self.wishes());
-        let longest_interval_ms = wishes.map(|it| it.longest_interval_ms);
-        let counts_lines = wishes.is_some_and(|it| it.counts_lines);
+        let longest_interval_ms = wishes.as_ref().map(|it| it.longest_interval_ms);
+        let (counts_lines, series_fields) =
+            wishes.map(|it| (it.counts_lines, it.series_fields)).unwrap_or_default();
         let upload = Upload {
             format,
             encoding,
@@ -258,7 +263,12 @@ impl Api {
                 Ok((log, receipt)) => {
                     return Ok((
                         format,
-                        Answer { longest_interval_ms, counts_lines, ..Answer::new(log, receipt, problems) },
+                        Answer {
+                            longest_interval_ms,
+                            counts_lines,
+                            series_fields,
+                            ..Answer::new(log, receipt, problems)
+                        },
                     ));
                 }
                 Err(Refusal::RulesChanged) => {}

@@ -74,12 +74,13 @@ pub(super) async fn retire(State(api): State<Arc<Api>>, uri: Uri) -> Result<Stat
 }
 
 /// What the site asks of its sources.
-#[derive(Clone, Copy)]
 pub(super) struct Wishes {
     /// The longest interval at which a source should send. With a longer one, steady input would not look steady.
     pub longest_interval_ms: u32,
     /// Whether a rule adds up `__line__`, and so has a use for records of the weight 0.
     pub counts_lines: bool,
+    /// The declared fields that hold a scraped series' labels.
+    pub series_fields: Vec<String>,
 }
 
 impl Api {
@@ -88,6 +89,7 @@ impl Api {
         Wishes {
             longest_interval_ms: sources::longest_interval_ms(rules.shortest_window_ticks() * TICK_MS),
             counts_lines: rules.rules().iter().any(|rule| rule.counts_lines()),
+            series_fields: rules.series_fields().into_iter().map(|field| field.name).collect(),
         }
     }
 

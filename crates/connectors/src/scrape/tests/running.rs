@@ -100,6 +100,7 @@ struct Rig {
     states: Vec<String>,
     covered_ms: Option<u64>,
     holes: usize,
+    records: Vec<serde_json::Value>,
     weights: BTreeMap<(String, String), u64>,
     /// A batch is then taken, and gets no answer.
     is_deaf: bool,
@@ -118,11 +119,12 @@ async fn rig(pages: &[&'static str]) -> (Arc<Mutex<Rig>>, String) {
             rig.holes += usize::from(rig.covered_ms.is_some_and(|covered_ms| now - from > covered_ms));
             rig.covered_ms = rig.covered_ms.max(Some(now - to));
             let [key, number] = [key, &headers["batch-number"]].map(|it| it.to_str().unwrap().to_owned());
+            rig.records.extend(parse(&body));
             rig.weights.entry((key, number)).or_insert(weight(parse(&body).iter()));
         }
         match rig.is_deaf {
             true => StatusCode::FORBIDDEN.into_response(),
-            false => axum::Json(json!({"accepted": 1, "rejected": 0})).into_response(),
+            false => axum::Json(json!({"accepted": 1, "rejected": 0, "longest_interval_ms": 1000, "series_fields": ["__series__without__instance"]})).into_response(),
         }
     };
     let router = Router::new().route("/v1/records", post(hear.clone())).route("/v1/sources", put(hear));
@@ -201,4 +203,15 @@ async fn a_page_that_is_cut_short_or_says_that_its_exporter_is_down_counts_for_n
     run(&args(&url, &["--up", "up"]), 5).await.unwrap();
     assert_eq!(outcome(&rig), (3, 0));
     assert_eq!(rig.lock().unwrap().states, ["down", "up", "down", "down", "up"]);
+}
+
+#[tokio::test]
+async fn records_have_the_fields_of_their_series_that_the_site_asks_for_also_after_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let state = dir.path().join("state").display().to_string();
+    let (rig, url) = rig(&["r{a=\"x\"} 1\n", "r{a=\"x\"} 2\n"]).await;
+    for _ in 0..2 {
+        run(&args(&url, &["--state", &state, "--label", "job=api"]), 1).await.unwrap();
+    }
+    assert_eq!(rig.lock().unwrap().records[0]["__series__without__instance"], r#"{a="x", job="api"}"#);
 }
