@@ -11,6 +11,9 @@ use super::Lookback;
 /// make most steady input that old.
 pub const FRESH_TICKS: u64 = 2_000 / TICK_MS;
 
+/// The same for a named source's batch, whose time is exact. A window reads high by this much as a backlog leaves it.
+const EXACT_FRESH_TICKS: u64 = 500 / TICK_MS;
+
 /// The two ticks of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
@@ -31,9 +34,18 @@ impl Stamp {
     /// Ticks in a log never go back, so they run ahead of the present after a quick reboot or a fast clock. The batches of that
     /// time share a tick, and keep their distance by their dates.
     pub fn at(tick: Tick, now: Tick, own: Option<Tick>) -> Self {
+        Self::unless_fresh(FRESH_TICKS, tick, now, own)
+    }
+
+    /// The same for a batch whose source has said when its interval ended.
+    pub fn of_interval(tick: Tick, now: Tick, end: Option<Tick>) -> Self {
+        Self::unless_fresh(EXACT_FRESH_TICKS, tick, now, end)
+    }
+
+    fn unless_fresh(fresh_ticks: u64, tick: Tick, now: Tick, own: Option<Tick>) -> Self {
         Self::new(
             tick,
-            Some(own.map_or(now, |own| own.min(now))).filter(|own| tick.since(*own) >= FRESH_TICKS),
+            Some(own.map_or(now, |own| own.min(now))).filter(|own| tick.since(*own) >= fresh_ticks),
         )
     }
 

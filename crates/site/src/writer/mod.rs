@@ -276,7 +276,8 @@ impl Submission {
     /// Works out its age, as it gets the stamp `tick`, and gives its pane with that date.
     fn date(&mut self, now: Now, tick: Tick) -> Pane {
         let own = self.time_steady_ms.map(|ms| Tick::at(u64::try_from(ms + now.offset_ms()).unwrap_or(0)));
-        let stamp = Stamp::at(tick, now.tick(), own);
+        let stamp = if self.delivery.claim.is_some() { Stamp::of_interval } else { Stamp::at };
+        let stamp = stamp(tick, now.tick(), own);
         self.age_ticks = stamp.age_ticks().try_into().unwrap_or(u32::MAX);
         std::mem::take(&mut self.pane).dated((self.age_ticks > 0).then(|| tick - u64::from(self.age_ticks)))
     }

@@ -299,6 +299,23 @@ fn a_sources_hole_outlasts_a_kill_just_after_its_return_whether_or_not_that_was_
 }
 
 #[test]
+fn a_named_batch_keeps_its_date_from_half_a_second_on_and_a_nameless_one_from_two() {
+    let mut site = Site::new(ERRORS);
+    site.pass(20_000);
+    for (query, age_ms, age_ticks) in
+        [("source=a&every_ms=1", 300, 0), ("source=a&every_ms=1", 1_000, 10), ("", 1_000, 0)]
+    {
+        let (mut batch, mut outcome) = site.submission(None, WITH_X);
+        let now = lock(&site.writer.shared.core).now();
+        let read = |notice| lock(&site.writer.shared.intake).sources.read(notice, now, now.unix_ms, true);
+        batch.delivery.claim = sources::Notice::parse(query).unwrap().and_then(read);
+        batch.time_steady_ms = Some(now.steady_ms.cast_signed() - age_ms);
+        site.writer.commit_all(vec![batch]);
+        assert_eq!(outcome.try_recv().unwrap().unwrap().1.age_ticks, age_ticks, "{query}");
+    }
+}
+
+#[test]
 fn a_site_that_wakes_has_a_growing_hole_in_its_nameless_input_until_the_next_batch() {
     let mut site = Site::new(ERRORS);
     let is_growing = |site: &mut Site| {
