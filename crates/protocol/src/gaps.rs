@@ -177,8 +177,9 @@ impl Gap {
     fn absorb(&mut self, other: &Self) {
         (self.from, self.through) = (self.from.min(other.from), self.through.max(other.through));
         let forbids_safe = self.forbids_safe() || other.forbids_safe();
-        self.is_nameless = (self.is_nameless || other.is_nameless) && !forbids_safe;
-        self.is_growing |= other.is_growing;
+        let is_growing = self.is_growing || other.is_growing;
+        self.is_nameless = !forbids_safe && (is_growing || (self.is_nameless && other.is_nameless));
+        self.is_growing = is_growing;
         self.part = self.part.max(other.part);
     }
 }

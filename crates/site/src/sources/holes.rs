@@ -1,6 +1,6 @@
 //! From the holes of single sources to the gaps of a rule.
 
-use safezone_protocol::{Caveat, Gap, Gaps, Part, Tick};
+use safezone_protocol::{Gap, Gaps, Part, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::weights::Shares;
@@ -31,24 +31,16 @@ impl Hole {
     }
 }
 
-/// What a stretch that reaches the present means.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Growth {
-    /// It has ended, or its source is behind by less than it may be.
-    None,
-    /// It grows, and nobody is sure to say when it has been made up for.
-    Unawaited,
-    /// Its source lags.
-    Awaited,
-}
-
 /// A hole, as one rule sees it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Stretch {
     pub after: Tick,
     pub through: Tick,
     pub share: f64,
-    pub growth: Growth,
+    /// A source that is behind by less than it may be has a stretch up to the present that does not grow.
+    pub is_growing: bool,
+    /// Whether some source is to make up for it. None is for nameless input, or for a source that may be leaving.
+    pub is_awaited: bool,
 }
 
 pub(super) fn exceeds(share: f64, tolerance: f64) -> bool {
@@ -57,29 +49,31 @@ pub(super) fn exceeds(share: f64, tolerance: f64) -> bool {
 
 /// The ticks up to `tick` in which the stretches together lack more than the tolerance.
 pub(super) fn gaps(stretches: &[Stretch], tick: Tick, tolerance: f64) -> Vec<Gap> {
-    let ends = |it: &Stretch| [(it.after.min(tick), it.share), (it.through.min(tick), -it.share)];
+    let ends = |it: &Stretch| {
+        let awaited = if it.is_awaited { it.share } else { 0.0 };
+        [(it.after.min(tick), it.share, awaited), (it.through.min(tick), -it.share, -awaited)]
+    };
     let mut edges = Vec::from_iter(stretches.iter().flat_map(ends));
-    edges.sort_by_key(|(tick, _)| *tick);
-    let (mut gaps, mut share) = (Vec::<Gap>::new(), 0.0);
+    edges.sort_by_key(|(tick, ..)| *tick);
+    let (mut gaps, mut share, mut awaited) = (Vec::<Gap>::new(), 0.0, 0.0);
     for pair in edges.windows(2) {
-        let [(after, step), (through, _)] = [pair[0], pair[1]];
-        share += step;
-        let part = Part::of(share);
+        let [(after, step, awaited_step), (through, ..)] = [pair[0], pair[1]];
+        (share, awaited) = (share + step, awaited + awaited_step);
+        let (part, is_nameless) = (Part::of(share), !exceeds(awaited, tolerance));
         match gaps.last_mut() {
             _ if after == through || !exceeds(share, tolerance) => {}
-            Some(last) if (last.through, last.part) == (after, part) => last.through = through,
-            _ => gaps.push(Gap { cause: Caveat::SourceDown, from: after + 1, through, part, ..Gap::WHOLE }),
+            Some(last) if (last.through, last.part, last.is_nameless) == (after, part, is_nameless) => {
+                last.through = through
+            }
+            _ => gaps.push(Gap { from: after + 1, through, part, is_nameless, ..Gap::WHOLE }),
         }
     }
-    let is_beyond = |growths: &[Growth]| {
-        exceeds(
-            stretches.iter().filter(|it| growths.contains(&it.growth)).map(|it| it.share).sum(),
-            tolerance,
-        )
-    };
-    if let Some(last) = gaps.last_mut().filter(|last| last.through == tick) {
-        last.is_growing = is_beyond(&[Growth::Awaited, Growth::Unawaited]);
-        last.is_nameless = last.is_growing && !is_beyond(&[Growth::Awaited]);
+    let growing = stretches.iter().filter(|it| it.is_growing);
+    if let Some(last) = gaps.last_mut().filter(|last| last.through == tick)
+        && exceeds(growing.clone().map(|it| it.share).sum(), tolerance)
+    {
+        last.is_growing = true;
+        last.is_nameless = !exceeds(growing.filter(|it| it.is_awaited).map(|it| it.share).sum(), tolerance);
     }
     gaps
 }
@@ -113,7 +107,7 @@ fn ticks(gap: &Gap) -> f64 {
 fn joined(gaps: &[Gap]) -> Gap {
     let whole = Gap { through: gaps[gaps.len() - 1].through, ..gaps[0].clone() };
     let lack: f64 = gaps.iter().map(|gap| gap.part.fraction() * ticks(gap)).sum();
-    Gap { part: Part::of(lack / ticks(&whole)), ..whole }
+    Gap { part: Part::of(lack / ticks(&whole)), is_nameless: gaps.iter().all(|gap| gap.is_nameless), ..whole }
 }
 
 /// How much of their lack would come to lie in other ticks.

@@ -6,7 +6,7 @@ use safezone_protocol::source_lists::{self, SourceState};
 use safezone_protocol::{Caveat, Gap, SealedTick, SourcesSummary, TICK_MS, Tick};
 use safezone_rules::{Rule, RuleSet};
 
-use super::holes::{self, Growth, Stretch, exceeds};
+use super::holes::{self, Stretch, exceeds};
 use super::source::{GRACE_TICKS, Source};
 use super::weights::{Feeder, Scale};
 use super::{BATCHES_IN_A_WINDOW, MAX_AHEAD_TICKS, NAMELESS, Sources};
@@ -134,24 +134,22 @@ impl Sources {
                 after: source.covered.min(tick - 1),
                 through: tick,
                 share: share(&source.shares),
-                growth: match (source.is_lagging(tick), source.is_leaving) {
-                    (false, _) => Growth::None,
-                    (true, true) => Growth::Unawaited,
-                    (true, false) => Growth::Awaited,
-                },
+                is_growing: source.is_lagging(tick),
+                is_awaited: !source.is_leaving,
             });
         let holes = self.holes.iter().map(|hole| {
             // A loss counts as growing for a lease, so that somebody hears of it.
-            let is_fresh = hole.is_loss && tick <= hole.through + lease_ticks;
-            let (through, growth) =
-                if is_fresh { (tick, Growth::Awaited) } else { (hole.through, Growth::None) };
-            Stretch { after: hole.after, through, share: share(&hole.shares), growth }
+            let is_growing = hole.is_loss && tick <= hole.through + lease_ticks;
+            let (through, is_awaited) =
+                (if is_growing { tick } else { hole.through }, hole.is_loss || hole.source != NAMELESS);
+            Stretch { after: hole.after, through, share: share(&hole.shares), is_growing, is_awaited }
         });
         let downtime = self.nameless.downtime.iter().map(|it| Stretch {
             after: it.after,
             through: tick,
             share: share(&it.shares),
-            growth: Growth::Unawaited,
+            is_growing: true,
+            is_awaited: false,
         });
         let stretches = Vec::from_iter(behind.chain(holes).chain(downtime));
         let mut gaps = holes::gaps(&stretches, tick, tolerance);

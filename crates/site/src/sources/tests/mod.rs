@@ -281,7 +281,7 @@ fn an_interval_that_is_skipped_stays_a_hole_that_does_not_forbid_safe_also_after
     rig.serve(20, 1..2);
     rig.serve(5, 0..2);
     for _ in 0..2 {
-        assert!(rig.is_safe());
+        assert!(rig.is_safe() && !rig.gaps[0].iter().any(|gap| gap.is_nameless));
         assert_near(rig.lacks(), 10.0);
         rig.restart(0);
         rig.serve(5, 0..2);
@@ -397,7 +397,7 @@ fn a_sites_downtime_in_nameless_input_grows_until_its_first_batch_and_never_forb
             assert!(rig.is_safe() && rig.gaps[0].is_growing() == (second < 140), "at {second}");
         }
         rig.run(2, |rig| rig.request("", Some(rig.lines(100))));
-        assert!(!rig.gaps[0].is_growing());
+        assert!(rig.gaps[0].iter().all(|gap| gap.is_nameless && !gap.is_growing));
         assert_near(rig.lacks(), if backoff > 120 { lacks + 20.0 } else { lacks });
     }
 }
