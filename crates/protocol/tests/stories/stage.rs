@@ -140,6 +140,8 @@ pub struct Stage {
     pub uncounted: [Uncounted; 3],
     /// What each site's sums for the first rule do not cover.
     pub gaps: [Gaps; 3],
+    /// What each site says of its input.
+    pub input: [safezone_protocol::InputHealth; 3],
     /// How many rules, from the first on, have those gaps and caveats.
     pub rules_with_gaps: usize,
     /// With a keyed rule, each site's window instead: requests and errors for each customer.
@@ -278,6 +280,7 @@ impl Stage {
             span: None,
             uncounted: Default::default(),
             gaps: Default::default(),
+            input: Default::default(),
             rules_with_gaps: 1,
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
             arrivals: Default::default(),
@@ -679,7 +682,7 @@ impl Stage {
                     gaps,
                     log: self.logs[index],
                     position: 0,
-                    input: Default::default(),
+                    input: self.input[index],
                     uncounted: self.uncounted[index].clone(),
                 },
             );

@@ -833,6 +833,23 @@ fn with_a_past(limit: &str) -> (Stage, impl Fn(&mut Stage, i128, i128)) {
 }
 
 #[test]
+fn a_surge_over_a_past_that_begins_before_all_input_pages_only_once_some_site_has_that_past() {
+    let (mut stage, set) = with_a_past("above = 1.8");
+    stage.run_to(30.0);
+    stage.changes.clear();
+    for input in &mut stage.input {
+        input.sources.young_since = Some(Stage::tick_ending(5.0));
+    }
+    stage.run(2_000);
+    set(&mut stage, 2_000, 700);
+    stage.run_to(44.0);
+    assert!(matches!(status(&stage), Status::Firing(_)));
+    assert_eq!(told(&stage), [""; 0]);
+    stage.run_to(48.0);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+#[test]
 fn a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow() {
     let (mut stage, set) = with_a_past("below = 0.8");
     set(&mut stage, 2_000, 2_000);
