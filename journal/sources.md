@@ -80,3 +80,11 @@ So each report says since when the site has input, for as long as a rule looks f
 `gaps_lack_exactly_what_the_sources_have_not_delivered` keeps a bit for each tick that each of five uneven sources has delivered. It pauses and restarts them, with and without their state,
 and pauses and kills the site. At every tick it compares whether a rule may be SAFE, exactly, and how much the window lacks, to within 4% and 0.3 s, since shares come from eight buckets.
 `SEEDS=N` runs more than 40 seeds.
+
+## What real processes showed
+
+[`shippers.rs`](../crates/safezone/tests/fleet/shippers.rs) pauses, kills and restarts sites, `tail`s and `scrape`s at random under steady traffic, and wants no page. `SEED` and `FAULTS` choose another run.
+
+- **A backlog read as a surge.** Seeds 3 and 4 failed: a site's steady 1,200 records in 12 s read up to 1,352. A backlog came in batches of 2 s, each dated by its end, and one under 2 s old was dated now.
+  So up to 2 s of records stayed in the window too long. A named batch is now dated by its own time from half a second on, and a shipper cuts a young backlog into half seconds.
+- **A restart forbade SAFE for input with no name.** Only a growing hole was marked as nameless, so `checks/promises.py` saw `source_down` once the hole had closed. Both are marked now.
