@@ -169,7 +169,7 @@ impl Sources {
         if let Some(claim) = &delivery.claim {
             let listed = self.enter(claim);
             let source = self.by_name.get_mut(&listed).expect("it has just been entered");
-            (id, source.heard) = (source.id, source.heard.max(claim.sent));
+            (id, source.heard, source.site_away_ticks) = (source.id, source.heard.max(claim.sent), 0);
             if let Some((holder, sample)) = source.holder.as_mut().zip(claim.clock) {
                 let transit = holder.transit.get_or_insert(Transit::new(sample));
                 transit.note(sample);
@@ -279,6 +279,7 @@ impl Sources {
 
     /// The site was down or paused from one tick to another.
     pub fn note_downtime(&mut self, after: Tick, woke: Tick) {
+        self.by_name.values_mut().for_each(|it| it.site_away_ticks += woke.since(after.max(it.heard)));
         if self.nameless.weights.has_records() {
             let earlier =
                 self.nameless.downtime.get_or_insert(Downtime { after, woke, shares: Shares::new() });

@@ -203,7 +203,7 @@ impl Sources {
                     is_news = true;
                 }
             }
-            if kept_ms.is_some_and(|ms| tick.since(source.heard) > ms / TICK_MS) {
+            if kept_ms.is_some_and(|ms| tick.since(source.heard) > ms / TICK_MS + source.site_away_ticks) {
                 expired.push(name.clone());
             }
         }

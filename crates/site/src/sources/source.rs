@@ -20,7 +20,10 @@ pub(super) struct Source {
     pub covered: Tick,
     /// When its last request was sent.
     pub heard: Tick,
-    /// What that request said.
+    /// For how long since then the site itself was down or paused, which does not count toward its expiry.
+    #[serde(default)]
+    pub site_away_ticks: u64,
+    /// What its last request said.
     pub state: State,
     pub is_leaving: bool,
     /// The process that speaks for it, unless it is known only from an earlier release or from the coordinators.
@@ -66,6 +69,7 @@ impl Source {
             every_ticks: 0,
             covered,
             heard: covered,
+            site_away_ticks: 0,
             state: State::Down,
             is_leaving: false,
             holder: None,

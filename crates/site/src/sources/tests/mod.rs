@@ -161,6 +161,17 @@ fn a_source_within_the_tolerance_expires_and_any_other_is_waited_for() {
 }
 
 #[test]
+fn the_sites_own_downtime_does_not_count_toward_a_sources_expiry() {
+    let mut rig = Rig::new(&format!("source_expiry = '90s'\n{COUNT}"));
+    rig.serve(70, 0..10);
+    rig.restart(3_000);
+    rig.serve(70, 1..10);
+    assert_eq!(rig.state("web-0"), Some(SourceState::Tolerated));
+    rig.serve(30, 1..10);
+    assert_eq!(rig.state("web-0"), None);
+}
+
+#[test]
 fn a_retired_servers_hole_stays_as_small_for_a_rule_that_is_added_later() {
     let mut rig = Rig::new(COUNT);
     rig.serve(70, 0..10);
