@@ -157,7 +157,7 @@ impl TurnedAway {
         is_listed: impl Fn(u64) -> bool,
     ) -> bool {
         self.lately.retain(|source, _| is_listed(*source));
-        self.spells.retain(|spell| tick.since(spell.through) < reach_ticks);
+        self.spells.retain(|spell| tick.since(spell.through) < reach_ticks.max(LATE_SPAN_TICKS));
         let mut has_changed = false;
         for spell in self.spells.iter_mut().filter(|it| !it.has_ended) {
             let lately = self.lately.get(&spell.source);
