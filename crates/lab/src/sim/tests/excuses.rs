@@ -164,7 +164,13 @@ fn an_alert_that_an_edit_ends_is_owed_a_page_unless_no_majority_was_in_touch_unt
     // A page is owed only if a client saw the FIRING before the leader lost its majority, and that takes the right timing.
     let is_ever_owed = |sooner_ms| {
         let plans = (0..saved.timings).map(|timing| saved.plan.with_timing(timing));
-        let falsify = |record: &mut Record| end_sooner(record, sooner_ms, is_outage);
+        let falsify = |record: &mut Record| {
+            // The pager makes up for an incident that has ended unpaged, so that page is taken out.
+            let outages = record.faults.iter().filter(|it| it.kind == FaultKind::TooFewCoordinators);
+            let since_ms = outages.map(|it| it.from_ms).max().unwrap();
+            record.pages.as_mut().unwrap().retain(|page| page.at_ms < since_ms || !page.group.is_empty());
+            end_sooner(record, sooner_ms, is_outage);
+        };
         let mut broken = plans.flat_map(|plan| judge(World::new(&plan, None), falsify).verdict.broken);
         broken.any(|it| it.to_string().contains("nobody was paged"))
     };
@@ -191,10 +197,15 @@ fn a_partial_finding_is_owed_unless_a_lone_coordinator_has_restarted_and_misses_
 fn a_page_resolves_for_a_new_by_only_if_its_rule_has_had_one() {
     let name = "new-by-resolves-after-it-is-undone";
     let resolution = |record: &Record| {
+        let absences = record.faults.iter().filter(|it| it.kind == FaultKind::Unreachable(0));
+        let returns_ms = absences.map(|it| it.until_ms).max().unwrap();
         let mut pages = record.pages.iter().flatten();
-        pages.rfind(|page| page.rule == "origin-concentration").unwrap().clone()
+        pages.rfind(|page| page.rule == "origin-concentration" && page.at_ms < returns_ms).unwrap().clone()
     };
-    let plan = Saved::load(&saved::folder().join(format!("checker-{name}.toml"))).unwrap().plan;
+    let mut plan = Saved::load(&saved::folder().join(format!("checker-{name}.toml"))).unwrap().plan;
+    // A rule that loses its last site to a label ends its incident. One whose site is missing keeps it through the edits.
+    let relabel = plan.episodes.iter_mut().find(|it| matches!(it.fault, Fault::Relabel(..))).unwrap();
+    *relabel = episode(relabel.at_ms, 60_000, Fault::Isolate(Target::Site(0), Way::Both));
     // The same run, in which that edit changes only an annotation, gets the same resolution.
     let mut annotated = plan.clone();
     annotated.next_configs[3] = annotated.next_configs[1].clone();
