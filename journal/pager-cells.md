@@ -72,6 +72,7 @@ It now goes by the quickest of the last four answers, and by 1 ms before the fir
 
 - All but the run of 0.74 s shared their three cores with other work for most of the time.
 - A takeover every 3 s slows the storm itself. By reading, each leader compares every open page with the store, and sends Alertmanager again what had not been shown for 2 s.
+- Each of those incidents has a moment of its own. With real processes, a key that crossed while the leader was being replaced [was still late](bugs/storm-across-a-failover-is-late.md).
 - The leader saved 1 MiB of notes for the million, and 4 to 7 MiB with 40 takeovers.
 - The earlier pager gave the stand-in 700,000 pages in 23 s, in a release build with no standby. No run compares the two like for like.
 - The sources of `notify`, without their tests, went from 9,734 lines to 7,922. **The aim was 7,500.** The migration from the earlier notes is 336 of them.

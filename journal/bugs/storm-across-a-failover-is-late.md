@@ -79,3 +79,13 @@ So the new leader most likely found all of them on its first cut, and to the pag
 
 **The pager's part is fixed** by [the pager's cells](../pager-cells.md): a new leader pages any key at once, whatever waits of its rule. The tests are `a_new_leader_pages_a_new_key_at_once_whatever_waits_of_its_rule` and
 `a_keys_second_incident_takes_its_earlier_pages_past_the_storm_of_its_rule`. A key that the leader finds on the same cut as a storm is still one of that storm.
+
+**With real processes it is still late.** `checks/mass_change.py --kill-in-storm` ran once at each size, with a test build of `4a31ba8c` and all its processes on three cores:
+
+| Keys | The new key was in the stream after | At Alertmanager | At the webhook | Another rule's page |
+|--:|--:|--:|--:|--:|
+| 100,000 | **3.3 s** | 3.3 s | 3.2 s | 0.6 s |
+| 1,000,000 | **20 s** | **not after 90 s** | **not after 90 s** | 0.6 s |
+
+The second was not traced. The storm's own changes reached the stream from 19.7 s on, so the new leader most likely found the key on the storm's cut. Its page then has the storm's moment, and is not among the worst 100.
+To tell them apart, an incident would need the tick at which its key crossed, and not the one at which a leader found it. That run was ended before its check of every key.
