@@ -66,6 +66,13 @@ With those, the 200 passed, and 48 of 3,000 fresh seeds failed:
 | A link had moved on twice, and the compressed file beside its last target passed for a declared rotation | That is only searched |
 | A rotated file was found with unread lines, and was deleted before its turn | The state notes that it has some |
 
+Four of those seeds still failed. Three were the test's own fault, as it renamed the files of `rotatelogs -n`. Of 3,000 more, two fail. These three have not been traced, and `SEEDS=N..N+1` runs each:
+
+| Seed | |
+|--:|---|
+| 1630, 4912 | A day's file is left out, or read twice, when `--rotated` matches the very files that the pattern does, a hard link to the newest matches the pattern too, and each is compressed at once |
+| 3375 | A log was empty at a stop, and was rotated and deleted before `tail` looked again. Its lines are lost with no hole |
+
 ## Padded columns
 
 Taking each run of spaces as one, for any line that cannot be read, failed the test against a real nginx at its first seed: a client's spaces had given a line two readings, and without them it had one wrong one.

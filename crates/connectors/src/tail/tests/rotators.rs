@@ -152,7 +152,8 @@ impl Run {
     fn plan_rotation(&mut self) {
         for (age, ending) in (0..self.rotations).rev().flat_map(|age| [(age, ""), (age, ".gz")]) {
             let [from, to] = [age, age + 1].map(|age| self.name(age) + ending);
-            if self.plan.name.contains('N') && self.bench.path(&from).exists() {
+            if self.plan.way != Way::Circle && self.plan.name.contains('N') && self.bench.path(&from).exists()
+            {
                 self.bench.rename(&from, &to);
             }
         }
