@@ -1,6 +1,6 @@
 """When a page may part from its status, by the rules of docs/paging.md.
 
-A status leaves out a site on maintenance, and the records that a site missed while it restarted. A page fills both in.
+A status leaves out a site on maintenance, and the records that a site missed while it restarted or was paused. A page fills both in.
 """
 
 from collections.abc import Iterator
@@ -11,6 +11,8 @@ import workload
 from record import PROMISE_MS, TICK_MS
 
 UNSEEN_FOR_MS = 120_000
+# A longer one is a hole in input with no name, as a restart is: see docs/reference/sources.md.
+LONGEST_PAUSE_MS = 2_000
 Outage = dict[str, Any]
 
 
@@ -45,7 +47,8 @@ def lacks(alert: Any, tick: int, until_ms: float) -> Iterator[tuple[Outage, bool
             continue
         if start <= min(it["back"], it["began"] + UNSEEN_FOR_MS) and truth.may_be_in_maintenance(it["node"], it["began"], it["down"]):
             yield it, True, 1
-        if it["up"] <= until_ms and not it["how"].startswith(("cut", "pause")):
+        is_brief_pause = it["how"].startswith("pause") and it["up"] - it["began"] <= LONGEST_PAUSE_MS
+        if it["up"] <= until_ms and not it["how"].startswith("cut") and not is_brief_pause:
             # The hole grows until the site's first batch.
             lacked_ms = min(start, it["back"] + PROMISE_MS) - max(it["began"] - truth.lease_ms, start - truth.window_ms)
             yield it, False, min(1, max(0, lacked_ms / truth.window_ms))
@@ -81,7 +84,9 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
                 words = {site: sums_of(alert, then, frozenset([site])) for site in parts}
                 filled = [own + sum(round(part * words[site][nth]) for site, part in parts.items()) for nth, own in enumerate(seen)]
                 # Rules 3 and 6: just before the sites left, the value was on the page's side only with them.
-                was_theirs = suits_the_page(sums_of(alert, then, alert.sites)) and not suits_the_page(sums_of(alert, then, alert.sites - set(parts)))
+                # Rule 6 asks only that the page was still open then, which it may be for its deadline after the value is back.
+                lately = range(then - (PROMISE_MS // TICK_MS if is_open else 0), then + 1)
+                was_theirs = not suits_the_page(sums_of(alert, then, alert.sites - set(parts))) and any(suits_the_page(sums_of(alert, it, alert.sites)) for it in lately)
                 if suits_the_page(filled) or was_theirs:
                     return True
     return False
