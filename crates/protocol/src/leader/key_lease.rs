@@ -13,8 +13,9 @@ impl Leader {
         let (key, labels) = id.group.split(&running.rule);
         let monitored = running.monitored.iter().find(|it| *it.monitor().names().labels() == labels)?;
         let scope = &self.scopes[monitored.scope];
-        let (is_across, validity) = monitored.keyed()?.monitor.validity_of(now, &key?, scope)?;
-        // What it knows of the sites is as of its last step.
+        // What it knows of the sites is as of its last step, since a question does not wait behind their reports.
+        let read = self.heard_through(now.earlier(now.steady_ms.saturating_sub(self.stepped_ms)));
+        let (is_across, validity) = monitored.keyed()?.monitor.validity_of(now, read, &key?, scope)?;
         let known_until_ms = self.stepped_ms + READ_LEASE_MS;
         let valid_until_ms = (now.steady_ms + validity.until_unix_ms.checked_sub(now.unix_ms)?)
             .min(known_until_ms)

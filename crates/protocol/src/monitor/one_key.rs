@@ -9,7 +9,14 @@ use crate::{Now, Reason, Tick};
 
 impl LedgerMonitor {
     /// Whether a key is across, and for how long that holds, if it is settled and nothing but missing sites is in doubt.
-    pub fn validity_of(&self, now: Now, key: &GroupKey, scope: &Scope) -> Option<(bool, Validity)> {
+    /// A site's silence counts only up to when the leader last `read` its messages.
+    pub fn validity_of(
+        &self,
+        now: Now,
+        read: Now,
+        key: &GroupKey,
+        scope: &Scope,
+    ) -> Option<(bool, Validity)> {
         let cover = self.cover.as_ref().filter(|cover| cover.first.is_none() && cover.tick < now.tick())?;
         let doubt = (!scope.missing.is_empty()).then_some(Reason::MissingSites);
         let is_plain = self.circumstances(now, scope).is_some()
@@ -31,7 +38,7 @@ impl LedgerMonitor {
             .then(|| (self.right_through(slot, cover.tick), cover.tick));
         // …or the sites' statements about this key are enough by themselves.
         let by_proof = (watch.is_none_or(|watch| watch.is_steady())
-            && self.prover.proves(now, key, is_across, scope))
+            && self.prover.proves(read, key, is_across, scope))
         .then(|| (self.prover.tick(), self.prover.tick()));
         let (right_through, checked_through) = by_round.max(by_proof)?;
         let until_unix_ms = right_through.end_ms() + self.subject.cadence.deadline_ms;
