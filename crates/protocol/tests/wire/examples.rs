@@ -240,6 +240,32 @@ pub fn between_peers() -> Vec<PeerMessage> {
     ]
 }
 
+pub fn heartbeat_with_a_handover() -> PeerMessage {
+    let epoch = Epoch::start_of(TERM);
+    let handover = safezone_protocol::Handover {
+        until_unix_ms: START.end_ms() + 20_000,
+        circumstances: 0xfeed_f00d,
+        epoch,
+        is_inherited: true,
+    };
+    let rule = RuleView {
+        name: "errors".into(),
+        checked_through: START,
+        handover: Some(handover),
+        ..RuleView::default()
+    };
+    let view = View {
+        leader: CoordinatorId(2),
+        term: TERM,
+        epoch,
+        until_unix_ms: START.end_ms() + 900,
+        missing: Vec::new(),
+        lately_excluded: Vec::new(),
+        rules: vec![RuleView { name: "plain".into(), handover: None, ..rule.clone() }, rule],
+    };
+    PeerMessage::LeaderHeartbeat { term: TERM, sent_unix_ms: START.end_ms(), view: Some(Arc::new(view)) }
+}
+
 pub const BLIND_REASONS: [Reason; 5] = [
     Reason::NoSites,
     Reason::Maintenance,

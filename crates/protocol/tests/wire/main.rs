@@ -50,6 +50,7 @@ fn conversations() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("an edition, to a site", send([examples::order_with_an_edition()])),
         ("a store that is behind", send([examples::heartbeat_with(Reason::StoreBehind(SiteId(3)))])),
         ("a relayed sign of life", send([relayed])),
+        ("a handover", send([examples::heartbeat_with_a_handover()])),
     ]
 }
 
