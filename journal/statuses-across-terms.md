@@ -34,6 +34,18 @@ Standbys could also judge as they go, which would spare the new leader the look 
 - **The handover.** In `takeovers.rs` a new leader needs seconds for its first round. At six phases of a slow rule's rounds, no answer is now missing for over 0.2 s after the old lease, and at least 0.9 s of answers are inherited.
 - **Stored cuts.** `the_statements_that_a_new_leader_decodes_do_not_grow_with_the_keys_that_fire` counts no more statements with 6,000 keys firing than with 1,500, or at most 100, and no key is stored again.
 
+## On real processes
+
+An outside benchmark runs ten keyed rules over 30,000 customers, with delays and 1% loss. It kills the leader twice, and then lets the next run for 5 ms in every 100. These are single runs on four cores, and give the longest time without an answer.
+
+| Build | Sites | Slow rules in a takeover | Beside a starved leader | Cores over 90% busy for 3 s |
+|---|--:|--:|--:|---|
+| `b222729a`, release | 24 | 1.18 s | 0.29 s | no |
+| `b222729a`, release | 48 | 2.04 s | 1.49 s | yes |
+| With all four changes, a test build | 24 | 0.51 s | 1.52 s | yes |
+
+So at this size the old leader serves through its starvation, and the runs show no gain from giving way. Whether the 1.52 s came from giving way or from the busy cores was not traced. Nothing was measured at 800 sites.
+
 ## Checks
 
 The model check has a new leader whose first round never comes. `scripts/planted-bugs.toml` has a bug for each condition of the handover.
