@@ -46,10 +46,11 @@ Each cell is `b222729a`, and then the nine rules. One run with many keys can giv
 | `--rolling` | 100 | 446 | 0, 0 | 11, 11 | 0, 0 | 19, 10 | 4, **7** | 3, 3 |
 | `--successions` | 100 | 2,956 | 0, 0 | 0, 0 | 1, 0 | 13, **19** | 12, **16** | 4, 3 |
 | `--clocks` | 100 | 1,746 | 1, 1 | 13, 11 | 5, 2 | 28, 17 | 9, **14** | 5, 1 |
-| All six | 1,150 | 24,375 | 42, 36 | 121, **124** | 43, 29 | 165, 159 | 113, **135** | 82, 69 |
+| `--still` | 150 | 4,122 | 1, 1 | 0, 0 | 0, 0 | 4, 4 | 4, 4 | 0, 0 |
+| All seven | 1,300 | 28,497 | 43, 37 | 121, **124** | 43, 29 | 169, 163 | 117, **139** | 82, 69 |
 
 **So the rules are about level with what they replace, and not better in every count.** They end a fifth more pages early, and miss about as many.
-The first four kinds were played just before the rules reached `main`, and the last two at `afb7d7b0`. Later mends are not in the table.
+The first four kinds were played just before the rules reached `main`, and the last three at `afb7d7b0`. Later mends are not in the table.
 
 Plans in which they are worse, none of them traced:
 
@@ -65,13 +66,12 @@ Only `b222729a` was scored on these:
 | Kind | Plans | Failures | False | Missed | Late | Repeated | Early | Stuck |
 |---|---|---|---|---|---|---|---|---|
 | `--dense` | 300 | 24,487 | 69 | 237 | 74 | 604 | 473 | 394 |
-| `--still` | 150 | 4,122 | 1 | 0 | 0 | 4 | 4 | 0 |
 | `--tables` | 150 | 5,108 | 9 | 2 | 0 | 86 | 53 | 3 |
 | `--checkpoints` | 100 | 1,397 | 7 | 5 | 0 | 6 | 4 | 2 |
 
 ## What the sweeps found
 
-The aim was 5,000 fresh seeds of each kind with no wrong answer. **That was not met.** These are all that were run, from seed 7200000, as they first came out, on drafts of the machine and of the checker:
+The aim was 5,000 fresh seeds of each kind with no wrong answer. **That was not met.** These were run from seed 7200000, as they first came out, on drafts of the machine and of the checker:
 
 | Kind | Seeds | Wrong |
 |---|---|---|
@@ -83,7 +83,7 @@ The aim was 5,000 fresh seeds of each kind with no wrong answer. **That was not 
 | `--restores` | 60 | 2 |
 | `--rolling` | 30 | 0 |
 
-Some were the checker's mistakes and some the machine's. No fresh seed was swept after the mends.
+Some were the checker's mistakes and some the machine's. At `d407e612`, 314 fresh seeds from 7300000 on had no wrong or late answer: 100 plain, 60 `--gaps`, 40 `--dense`, 40 `--restores`, 30 `--never-whole`, 24 `--still` and 20 `--rolling`.
 
 **On real processes, pages still move while the data stand still.** Records were sent once into a long window under 118 rules, and sites were then stopped, killed and paused, with an edit or a takeover in some absences.
 Every opening or ending counts as wrong. About 370 incidents are open in a run.
