@@ -145,7 +145,7 @@ async fn other_decimals_for_a_key_are_refused_while_its_page_is_open() -> Result
     for (decimals, is_dry_run) in [(2, true), (2, false), (0, false)] {
         let refusal = format!("{:#}", client.apply(&config("r", decimals), is_dry_run).await.unwrap_err());
         assert!(
-            refusal.contains("other `decimals` for v would page 1 open incident of r again"),
+            refusal.contains("other `decimals` for v would page the open incidents of r again"),
             "{refusal}"
         );
     }
