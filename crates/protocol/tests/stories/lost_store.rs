@@ -439,7 +439,8 @@ fn a_store_that_has_lost_a_row_calls_no_key_safe_and_pages_by_no_old_limit() {
         stage.restore(backups[which].clone());
         stage.changes.clear();
         let transcript = stage.run(8_000);
-        assert!(!stage.has_paged() && !transcript.contains("SAFE"), "{transcript}");
+        let has_paged = crate::incidents::told(&stage).contains(&"firing");
+        assert!(!has_paged && !transcript.contains("SAFE") && !transcript.contains("FIRING"), "{transcript}");
         assert_eq!(answers(&stage), ["UNCERTAIN"; 2]);
         apply(&mut stage, "gold,0.1\nlax,0.9");
         assert_eq!(answers(&stage), ["FIRING", "SAFE"]);
