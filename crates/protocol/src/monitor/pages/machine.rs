@@ -208,6 +208,10 @@ fn advance_waits(track: &mut Track, waits: Waits, evidence: Evidence<'_>, sides:
 /// Notes since when the records at hand have been back, and which sites keep the incident open all the same.
 fn note_recovery(track: &mut Track, values: &Values<'_>, sides: Sides) {
     if track.incident.is_none() || sides.seen.is_none() {
+        // Records at hand that have no value are not back.
+        if track.phase() == Some(Phase::Open) && !values.has_no_site() {
+            track.verdicts.back_since = None;
+        }
         return;
     }
     if sides.seen == Some(Level::Back) && !values.is_short_of_records(track) {
