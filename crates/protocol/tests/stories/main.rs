@@ -52,6 +52,7 @@ mod switches;
 mod takeovers;
 mod tap;
 mod tell;
+mod unconfirmed;
 mod uncounted;
 mod unknowns;
 mod waits;
