@@ -365,7 +365,20 @@ fn an_edit_of_the_value_pages_nobody_for_an_absence() {
     assert_eq!(told(&stage), [""; 0], "the absence has paged");
 }
 
-/// A leader of ff81bee6 stores no last sums for such a rule. See journal/bugs/upgrade-beside-an-absent-site-pages.md.
+#[test]
+fn a_takeover_that_loses_the_last_words_pages_nobody_for_an_absence() {
+    let [config, _] = totals("above = 10");
+    let mut stage = staged(&config, [-500, 100, 0]);
+    stage.cut_off.insert((0, 0));
+    stage.run(15_000);
+    stage.restore(Stored { last_sums: Default::default(), ..stage.back_up() });
+    stage.run(15_000);
+    assert_eq!(told(&stage), [""; 0], "the takeover has paged");
+    stage.run(120_000);
+    assert_eq!(told(&stage), ["firing"]);
+}
+
+/// A leader of ff81bee6 stores neither last sums nor verdicts for such a rule. See journal/bugs/upgrade-beside-an-absent-site-pages.md.
 #[test]
 #[should_panic(expected = "the upgrade has paged")]
 fn a_takeover_from_the_last_release_pages_nobody_for_an_absence() {
@@ -374,7 +387,7 @@ fn a_takeover_from_the_last_release_pages_nobody_for_an_absence() {
     stage.cut_off.insert((0, 0));
     stage.run(15_000);
     assert_eq!(told(&stage), [""; 0]);
-    stage.restore(Stored { last_sums: Default::default(), ..stage.back_up() });
+    stage.restore(Stored { last_sums: Default::default(), alerts: Default::default(), ..stage.back_up() });
     stage.run(15_000);
     assert_eq!(told(&stage), [""; 0], "the upgrade has paged");
 }

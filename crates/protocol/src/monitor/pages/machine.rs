@@ -101,6 +101,8 @@ pub(in crate::monitor) fn next(mut track: Track, waits: Waits, evidence: Evidenc
     if let Found::Sums(values) = evidence.found
         && evidence.grade != Grade::Void
     {
+        // A crossing that their last words do not explain is not theirs.
+        track.verdicts.explainers.retain(|_| !sides.is_across());
         note_recovery(&mut track, values, sides);
         if evidence.grade == Grade::Cut && sides.seen.is_some() {
             turn(&mut track, waits, evidence, values, sides);
@@ -154,7 +156,8 @@ fn sides_of(track: &Track, values: &Values<'_>, evidence: Evidence<'_>) -> Sides
     let mut sides = Sides::exact(seen);
     // Floors prove only the seen value, so the filled value of a calm alert is not looked at.
     if track.phase() != Some(Phase::Open) && (seen == Some(Level::Across) || track.opening.is_some()) {
-        let is_across = explainers.is_empty() && values.is_filled_across(track, awaited(track));
+        let is_explained = explainers.iter().any(|(site, _)| !values.has_word(*site));
+        let is_across = !is_explained && values.is_filled_across(track, awaited(track));
         sides.opens = (is_across || !values.has_no_site()).then_some(is_across);
     }
     if sides.ends && (track.incident.is_some() || evidence.is_unknown) {

@@ -249,6 +249,10 @@ impl<'a> Values<'a> {
         self.is_crowded(site) || self.get(site).is_some_and(|it| it.is_unseen_in(self.run))
     }
 
+    pub fn has_word(&self, site: SiteId) -> bool {
+        !self.is_crowded(site) && self.get(site).and_then(|it| self.word_of(it)).is_some()
+    }
+
     pub fn is_unseen_without_a_word(&self, site: SiteId) -> bool {
         self.is_unseen(site) && self.get(site).and_then(|it| self.word_of(it)).is_none()
     }
@@ -289,13 +293,14 @@ impl<'a> Values<'a> {
 
     /// The sites that explain a crossing which this finding shows, since it is the first without them. A site that has stated
     /// nothing of a key had no part in the proof that it was calm, so the others were calm without it.
+    /// One with a last word gets its verdict too, since a takeover may lose that word.
     pub fn new_explainers(&self, is_retaken: bool) -> impl Iterator<Item = (SiteId, Tick)> {
         let may_explain = move |it: &&'a Absent<'a>| {
             let is_first = is_retaken || it.serial > self.met;
             let may_have_had_it = it.word.is_none_or(|word| word.may_lack_keys || it.is_of_another_rule);
             // A proof that had a site's records says nothing of the others without them.
             let is_draining = !it.is_missing && fires_on_silence(self.rule);
-            (is_first || is_draining) && may_have_had_it && self.word_of(it).is_none()
+            (is_first || is_draining) && (may_have_had_it || self.word_of(it).is_some())
         };
         let (crowded, since) = self.crowded;
         let full =

@@ -168,8 +168,7 @@ impl Model {
         self.owed = each(|nth| unseen[nth] && (self.owed[nth] || (left[nth] && is_live)));
 
         // Rule 3.
-        let may_explain =
-            |nth: usize| unseen[nth] && !has_word[nth] && (sites[nth].is_new || (is_low && is_draining[nth]));
+        let may_explain = |nth: usize| unseen[nth] && (sites[nth].is_new || (is_low && is_draining[nth]));
         let is_first = !is_live && seen == Some(Side::Across) && self.opening == 0;
         let may_be_across = seen == Some(Side::Across) || (seen.is_none() && has_no_site);
         self.explains = each(|nth| {
@@ -214,9 +213,11 @@ impl Model {
 
         // Rule 2.
         let without = if self.stage == Stage::Held { self.awaited } else { Set::default() };
-        let opens =
-            self.stage != Stage::Open && count(self.explains) == 0 && filled(without) == Some(Side::Across);
+        let opens = self.stage != Stage::Open
+            && count(each(|nth| self.explains[nth] && !has_word[nth])) == 0
+            && filled(without) == Some(Side::Across);
         let is_across = opens && seen == Some(Side::Across);
+        self.explains = each(|nth| self.explains[nth] && !is_across);
         let goes_on = self.opening > 0 && setting.wait > 0 && opens;
         let began = self.opening;
         self.opening =
