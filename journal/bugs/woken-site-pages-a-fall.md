@@ -1,6 +1,6 @@
 # A site that woke from a pause paged a fall
 
-**Partly fixed.** Found by a tester of the operator's tools, with `woken-site-pages-a-fall`. ff81bee6 has it too, but its page resolves after 0.5 s.
+**Fixed.** Found by a tester of the operator's tools, with `woken-site-pages-a-fall`. ff81bee6 has it too, but its page resolves after 0.5 s.
 
 **How it showed.** A site that `scrape` feeds had 60% of steady traffic, and was paused for 8 s. As it woke, a low total and a fall against the past paged, in 3 of 4 runs.
 
@@ -22,4 +22,4 @@ The unnoticed restart takes the place of the noticed return, so the drained sums
 `a_quick_restart_just_after_a_pause_pages_no_low_total` was expected to fail.
 
 **The later fix.** [Sources now say what they cover](../sources.md). A woken site reports the hole in its first tick, and the backlog fills it. `a_quick_restart_just_after_a_pause_pages_no_low_total` passes.
-`a_gap_pages_no_calm_key_for_a_fall_against_the_past` is expected to fail still, for a hole that no backlog fills.
+A hole that no backlog fills is now [stretched over](../nine-rules.md), and `a_gap_pages_no_calm_key_for_a_fall_against_the_past` passes too.

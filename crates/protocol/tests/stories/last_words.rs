@@ -164,9 +164,7 @@ fn a_new_disk_pages_no_old_customer_for_a_small_failure_elsewhere() {
     assert_eq!(told(&stage), [""; 0], "a healthy customer has paged");
 }
 
-/// See journal/bugs/new-disk-pages-a-surge.md.
 #[test]
-#[should_panic(expected = "a healthy customer has paged")]
 fn a_new_disk_pages_no_customer_for_a_surge_against_its_past() {
     let mut stage = Stage::keyed(1, "value = 'count() / count() offset 20s'\nwindow = '20s'\nabove = 1.8");
     let windows = stage.rules().rules()[0].windows.clone();

@@ -937,9 +937,7 @@ fn assert_fall_pages_in_a_gap(cause: Caveat) {
     assert_eq!(told(&stage), ["firing"], "the fall has not paged");
 }
 
-/// See journal/bugs/woken-site-pages-a-fall.md.
 #[test]
-#[should_panic(expected = "the gap has paged")]
 fn a_gap_pages_no_calm_key_for_a_fall_against_the_past() {
     let rule = "value = 'count() / count() offset 20s'\nwindow = '20s'\nbelow = 0.75";
     let mut stage = Stage::with_config(1, &format!("{}{rule}", crate::stage::KEYED_CONFIG));

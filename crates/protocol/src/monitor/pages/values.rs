@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::iter::repeat;
 
+use itertools::Itertools;
 use safezone_rules::Rule;
 use safezone_zones::{Finding, Undefined};
 
@@ -138,6 +139,9 @@ impl<'a> Values<'a> {
         for site in at_hand {
             sums = self.lacks.part(*site, self.key).map(|part| difference(&sums, part)).unwrap_or(sums);
         }
+        if !self.rule.windows.iter().all_equal() {
+            self.even_out(&mut sums, except);
+        }
         if let Some(young) = self.lacks.young(self.run) {
             let covered = sums.clone();
             add_scaled(self.rule, &mut sums, &covered, young.uncovered.iter().copied().map(stretch));
@@ -156,6 +160,21 @@ impl<'a> Values<'a> {
             is_known |= weights.iter().any(|weight| *weight > 0.0);
         }
         is_known.then_some((sums, floors))
+    }
+
+    /// A hole tilts a comparison of windows. So a site with no last sums to fill its hole with is stretched over that, or is
+    /// left out of every window if it lacks one whole.
+    fn even_out(&self, sums: &mut Vec<i128>, except: &[SiteId]) {
+        let lacks_sums = |it: &&'a Absent<'a>| !matches!(self.word_of(it), Some(Word::Sums(_)));
+        for absent in self.absent().filter(|it| except.binary_search(&it.site).is_err()).filter(lacks_sums) {
+            let Some(own) = self.lacks.part(absent.site, self.key) else { continue };
+            let uncovered = absent.weights(self.run, absent.has_run_out);
+            if uncovered.iter().any(|part| *part >= 1.0) {
+                *sums = difference(sums, own);
+            } else {
+                add_scaled(self.rule, sums, own, uncovered.iter().copied().map(stretch));
+            }
+        }
     }
 
     /// Whether the sites that lack nothing now had half of a total as this one left, and have lost half of that since.
