@@ -51,3 +51,15 @@ fn the_ticket_gives_way_to_a_page_at_once_if_the_others_cross_with_the_last_word
         assert!(!stage.is_unconfirmed(), "{config}");
     }
 }
+
+#[test]
+fn a_site_that_was_never_heard_explains_a_high_sum_and_no_high_count() {
+    for (value, pages) in [("sum(x)", 0), ("sum(x > 0)", 1)] {
+        let config = format!("fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = '{value}'\nabove = 10");
+        let mut stage = Stage::with_config(1, &config);
+        stage.cut_off.insert((0, 0));
+        stage.windows = [[1_000, 100]; 3];
+        stage.run_to(30.0);
+        assert_eq!((told(&stage).len(), stage.is_unconfirmed()), (pages, pages == 0), "{value}");
+    }
+}

@@ -1,6 +1,6 @@
 //! One key's seen value at one round, and its value with the last words of the sites that the round lacks.
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 use std::iter::repeat;
 
 use itertools::Itertools;
@@ -210,7 +210,12 @@ impl<'a> Values<'a> {
     /// Whether a new rule has covered less than `unseen_for`, and the rest of its window could bring the value nearer to the limit.
     fn is_too_young(&self) -> bool {
         let Some(young) = self.lacks.young(self.run).filter(|it| it.is_brief) else { return false };
-        let open = Vec::from_iter((0..self.sums.len()).filter(|nth| young.uncovered[*nth] > 0.0));
+        self.may_come_nearer(|nth| young.uncovered[nth] > 0.0)
+    }
+
+    /// Whether adding to the sums that pass a test could bring the value nearer to the limit.
+    fn may_come_nearer(&self, is_open: impl Fn(usize) -> bool) -> bool {
+        let open = Vec::from_iter((0..self.sums.len()).filter(|nth| is_open(*nth)));
         let excess = excess_under(&self.rule.condition);
         let comes_nearer = |(more, amount): (&[usize], i128)| {
             let mut sums = self.sums.to_vec();
@@ -314,12 +319,14 @@ impl<'a> Values<'a> {
     /// nothing of a key had no part in the proof that it was calm, so the others were calm without it.
     /// One with a last word gets its verdict too, since a takeover may lose that word.
     pub fn new_explainers(&self, is_retaken: bool) -> impl Iterator<Item = (SiteId, Tick)> {
+        // A count that is too high without a site was so with it too.
+        let may_be_theirs = LazyCell::new(|| !self.rule.only_counts() || self.may_come_nearer(|_| true));
         let may_explain = move |it: &&'a Absent<'a>| {
             let is_first = is_retaken || it.serial > self.met;
             let may_have_had_it = it.word.is_none_or(|word| word.may_lack_keys || it.is_of_another_rule);
             // A proof that had a site's records says nothing of the others without them.
             let is_draining = !it.is_missing && fires_on_silence(self.rule);
-            (is_first || is_draining) && (may_have_had_it || self.word_of(it).is_some())
+            (is_first || is_draining) && (may_have_had_it || self.word_of(it).is_some()) && *may_be_theirs
         };
         let (crowded, since) = self.crowded;
         let full =
