@@ -166,8 +166,8 @@ async fn play_the_rest(mut day: Day, config: &str) -> Result<()> {
     day.until_late_is(|late| late["partial"]["across"] == true).await?;
     day.is_quiet("a failover").await;
 
-    // The customer recovers, but the lost site had failures too and holds its page. It then fails again.
-    day.send(&[0, 1, 2], &late, 200, 2000).await?;
+    // The customer recovers to 3.4%, but has 4.5% with the lost site's last word, which so holds its page. It then fails again.
+    day.send(&[0, 1, 2], &late, 200, 1400).await?;
     day.until_late_is(|late| late["partial"]["across"] == false).await?;
     day.until_late_is(|late| late["incident"]["phase"] == "held").await?;
     day.is_quiet("a recovery without one site").await;
