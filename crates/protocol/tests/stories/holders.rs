@@ -174,3 +174,19 @@ fn confirming_a_store_resolves_no_page_of_a_site_that_turns_its_records_away() {
         set_failing(stage, 1, false);
     });
 }
+
+#[test]
+fn a_return_is_no_new_page_although_the_others_are_across_without_a_site_that_has_a_hole() {
+    for config in crate::absences::totals("above = 10") {
+        let mut stage = crate::absences::staged(&config, [0; 3]);
+        crate::absences::set_totals(&mut stage, [900, 100, -500]);
+        stage.run_to(35.0);
+        stage.note_downtime(2, 100);
+        stage.run_to(40.0);
+        stage.cut_off.insert((0, 0));
+        stage.run_to(70.0);
+        bring_back(&mut stage, 0);
+        stage.run_to(80.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! | From | On a cut at which | To |
 //! |---|---|---|
-//! | Calm, Held | the seen value is across, and the filled value without the awaited sites has been for `for` | Open, as a new incident |
+//! | Calm, Held | without the awaited sites, the seen value is across and the filled value has been for `for` | Open, as a new incident |
 //! | Open, Held | nothing has kept it open for `keep_firing_for` | Calm |
 //! | Open | the seen value has been back for a lease and for `keep_firing_for`, and sites have kept it open | Held |
 //! | Held | the seen value is not back, and that is the awaited sites' doing | Open, as the same incident |
@@ -103,7 +103,7 @@ pub(in crate::monitor) fn next(mut track: Track, waits: Waits, evidence: Evidenc
     {
         // A crossing that their last words do not explain is not theirs.
         track.verdicts.explainers.retain(|_| !sides.is_across());
-        note_recovery(&mut track, values, sides);
+        note_recovery(&mut track, values, sides, evidence.grade);
         if evidence.grade == Grade::Cut && sides.seen.is_some() {
             turn(&mut track, waits, evidence, values, sides);
         }
@@ -158,6 +158,8 @@ fn sides_of(track: &Track, values: &Values<'_>, evidence: Evidence<'_>) -> Sides
     if track.phase() != Some(Phase::Open) && (seen == Some(Level::Across) || track.opening.is_some()) {
         let is_explained = explainers.iter().any(|(site, _)| !values.has_word(*site));
         let is_across = !is_explained && values.is_filled_across(track, awaited(track));
+        let is_theirs = seen == Some(Level::Across) && !values.is_across_without(track, awaited(track));
+        let is_across = is_across && !is_theirs;
         sides.opens = (is_across || !values.has_no_site()).then_some(is_across);
     }
     if sides.ends && (track.incident.is_some() || evidence.is_unknown) {
@@ -209,7 +211,7 @@ fn advance_waits(track: &mut Track, waits: Waits, evidence: Evidence<'_>, sides:
 }
 
 /// Notes since when the records at hand have been back, and which sites keep the incident open all the same.
-fn note_recovery(track: &mut Track, values: &Values<'_>, sides: Sides) {
+fn note_recovery(track: &mut Track, values: &Values<'_>, sides: Sides, grade: Grade) {
     if track.incident.is_none() || sides.seen.is_none() {
         // Records at hand that have no value are not back.
         if track.phase() == Some(Phase::Open) && !values.has_no_site() {
@@ -220,7 +222,11 @@ fn note_recovery(track: &mut Track, values: &Values<'_>, sides: Sides) {
     if sides.seen == Some(Level::Back) && !values.is_short_of_records(track) {
         track.verdicts.back_since.get_or_insert_with(|| values.without_them_since());
         // The list stands while `keep_firing_for` runs, so that a site which returns looking well may still relapse.
-        if !sides.ends && track.opening.is_none() {
+        // Only a cut has each site's part.
+        if !sides.ends
+            && track.opening.is_none()
+            && (grade == Grade::Cut || track.verdicts.awaited.is_empty())
+        {
             track.verdicts.awaited = values.awaited_sites(track);
         }
     } else if track.phase() == Some(Phase::Open) {

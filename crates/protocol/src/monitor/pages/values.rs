@@ -100,6 +100,16 @@ impl<'a> Values<'a> {
         }
     }
 
+    /// Whether the records at hand are across without those of some sites.
+    pub fn is_across_without(&self, track: &Track, except: &[SiteId]) -> bool {
+        self.level(&self.sums_without(except), track) == Some(Level::Across)
+    }
+
+    fn sums_without(&self, except: &[SiteId]) -> Vec<i128> {
+        let parts = except.iter().filter_map(|site| self.lacks.part(*site, self.key));
+        parts.fold(self.sums.to_vec(), |sums, part| difference(&sums, part))
+    }
+
     /// Rule 1, with neither the records nor the last words of the sites in `except`.
     pub fn filled(&self, track: &Track, except: &[SiteId]) -> Option<Level> {
         let Some((sums, floors)) = self.fill(track, except) else { return Some(Level::Back) };
@@ -129,15 +139,11 @@ impl<'a> Values<'a> {
 
     /// The filled sums, and the floors that add to their margin. `None` if no site that counts knows the key.
     fn fill(&self, track: &Track, except: &[SiteId]) -> Option<(Vec<i128>, Vec<f64>)> {
-        let (mut sums, mut floors, mut is_known) = (self.sums.to_vec(), Vec::new(), self.is_known);
-        let mut at_hand = except.iter().filter(|site| self.lacks.is_at_hand(**site)).peekable();
+        let (mut sums, mut floors, mut is_known) = (self.sums_without(except), Vec::new(), self.is_known);
+        let has_some = except.iter().any(|site| self.lacks.is_at_hand(*site));
         // A total that fires on silence is across without any site, so such a crossing is no other's.
-        if !except.is_empty() && (self.is_deserted || at_hand.peek().is_some()) && fires_on_silence(self.rule)
-        {
+        if !except.is_empty() && (self.is_deserted || has_some) && fires_on_silence(self.rule) {
             return None;
-        }
-        for site in at_hand {
-            sums = self.lacks.part(*site, self.key).map(|part| difference(&sums, part)).unwrap_or(sums);
         }
         if !self.rule.windows.iter().all_equal() {
             self.even_out(&mut sums, except);
@@ -416,7 +422,10 @@ impl<'a> Values<'a> {
         }
         sites.sort_unstable();
         sites.dedup();
-        sites
+        // A new incident is judged without them, and must not be across from the start for the records of those at hand.
+        let missing = Vec::from_iter(sites.iter().copied().filter(|site| !self.lacks.is_at_hand(*site)));
+        let tilts = !fires_on_silence(self.rule) && self.is_across_without(track, &sites);
+        if tilts && !missing.is_empty() { missing } else { sites }
     }
 
     /// The hole to name in place of SAFE while the last words keep a page open: that whose word is furthest across.

@@ -216,6 +216,8 @@ impl Model {
         let opens = self.stage != Stage::Open
             && count(each(|nth| self.explains[nth] && !has_word[nth])) == 0
             && filled(without) == Some(Side::Across);
+        let of_others = setting.side(sums_of(each(|nth| is_seen[nth] && !without[nth])));
+        let opens = opens && (seen != Some(Side::Across) || of_others == Some(Side::Across));
         let is_across = opens && seen == Some(Side::Across);
         self.explains = each(|nth| self.explains[nth] && !is_across);
         let goes_on = self.opening > 0 && setting.wait > 0 && opens;
