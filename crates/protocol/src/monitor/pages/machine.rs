@@ -134,7 +134,7 @@ fn give_verdicts(track: &mut Track, waits: Waits, values: &Values<'_>) {
     let mut takers = std::mem::take(&mut verdicts.takers);
     takers.retain(|site| values.counts(*site));
     if seen <= Some(Level::Back) && !was_back {
-        takers.extend(values.new_takers(track));
+        takers.extend(values.new_takers(track, waits.lease));
     }
     // A takeover or an edit may lose the last word that has been keeping the incident open.
     if takers.is_empty() && values.rule().resolve_on_partial {

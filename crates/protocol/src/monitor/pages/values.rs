@@ -370,7 +370,7 @@ impl<'a> Values<'a> {
 
     /// The sites that have just left, if this finding is the first that is back. It may only be the recovery that has asked
     /// for them, so they are cleared if the value is back with their last sums, and was not back without those.
-    pub fn new_takers(&self, track: &Track) -> Vec<SiteId> {
+    pub fn new_takers(&self, track: &Track, lease: u64) -> Vec<SiteId> {
         let is_new =
             |it: &&Absent<'_>| it.is_missing && it.serial > self.met && !it.was_met_under_another_rule;
         let left = Vec::from_iter(self.absent().filter(is_new));
@@ -389,9 +389,16 @@ impl<'a> Values<'a> {
                 };
             }
             (self.last.is_some() || !self.lacks.former_words.is_empty()).then_some(())?;
+            // A new leader has no last cut. Its words clear sites that added nothing to the failure well into the incident.
+            let is_late = |it: &&Absent<'_>| {
+                it.word.zip(first_opened(track)).is_some_and(|(word, opened)| word.tick >= opened + lease)
+            };
+            let excess = excess_under(&self.rule.condition);
+            let were_well =
+                self.last.is_none() && left.iter().all(is_late) && excess(&with) <= excess(self.sums);
             Some(
                 self.level(&with, track) == Some(Level::Back)
-                    && self.level(&without, track) > Some(Level::Back),
+                    && (were_well || self.level(&without, track) > Some(Level::Back)),
             )
         };
         let left = if left.is_empty() || are_cleared() == Some(true) { &[] } else { &left[..] };
@@ -422,6 +429,10 @@ impl<'a> Values<'a> {
         }
         sites.sort_unstable();
         sites.dedup();
+        // A site whose hole has closed has no failure to come back with, so a failure there is a new one.
+        let lacking =
+            Vec::from_iter(self.lacking().filter(|site| sites.binary_search(site).is_ok()).sorted().dedup());
+        let sites = if lacking.is_empty() { sites } else { lacking };
         // A new incident is judged without them, and must not be across from the start for the records of those at hand.
         let missing = Vec::from_iter(sites.iter().copied().filter(|site| !self.lacks.is_at_hand(*site)));
         let tilts = !fires_on_silence(self.rule) && self.is_across_without(track, &sites);

@@ -169,7 +169,7 @@ impl Model {
 
         // Rule 3.
         let may_explain = |nth: usize| unseen[nth] && (sites[nth].is_new || (is_low && is_draining[nth]));
-        let is_first = !is_live && seen == Some(Side::Across) && self.opening == 0;
+        let is_first = !is_live && seen == Some(Side::Across) && (self.opening == 0 || setting.wait == 0);
         let may_be_across = seen == Some(Side::Across) || (seen.is_none() && has_no_site);
         self.explains = each(|nth| {
             (self.explains[nth] || (is_first && may_explain(nth)))
