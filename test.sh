@@ -19,9 +19,8 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 # The fuzz targets are a workspace of their own, which takes its versions from ours.
 cp Cargo.lock fuzz/
 RUSTFLAGS="--cfg fuzzing" cargo check --manifest-path fuzz/Cargo.toml --no-default-features --target-dir "${CARGO_TARGET_DIR:-target}/fuzz"
-# The tests of upgrades run earlier releases.
+# The test of an upgrade runs the last release.
 scripts/build-release.sh b222729a >/dev/null
-scripts/build-release.sh ff81bee6 >/dev/null
 if command -v cargo-nextest >/dev/null; then
     cargo nextest run --workspace --locked "$@"
     cargo test --workspace --locked --doc

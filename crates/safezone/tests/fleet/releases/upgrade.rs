@@ -92,7 +92,7 @@ async fn upgrade_site(cluster: &mut Cluster, site: usize) {
 #[test]
 fn the_version_is_not_that_of_the_last_release() {
     let version = |program: &str| Command::new(program).arg("--version").output().unwrap().stdout;
-    assert_ne!(version(BINARY), version(&release("ff81bee6")));
+    assert_ne!(version(BINARY), version(&release("b222729a")));
 }
 
 /// Upgrades the standbys, the leader and then the sites.
