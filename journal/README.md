@@ -42,6 +42,9 @@ Older entries use the names that the code had then:
 
 | Incidents, edits and restores | |
 |---|---|
+| [nine rules](nine-rules.md) | What decides a page in place of shares of blame |
+| [generations](generations.md), [the check of edits](check-of-edits.md) | A restore keeps the configuration and the history, and nothing else. Every edit goes through one check |
+| [the pager's cells](pager-cells.md) | The pager keeps a state, and not a queue |
 | [incidents](incidents.md), [gaps](gaps.md) | One stored machine decides each incident, on evidence that is never whole |
 | [delivery](delivery.md), [the list](list-of-incidents.md), [the dashboard](dashboard-of-incidents.md) | Everything else only renders it |
 | [tables](tables.md) | A limit and an owner for each customer, and a rule file for each team |
@@ -52,6 +55,8 @@ Older entries use the names that the code had then:
 
 | The site | |
 |---|---|
+| [sources](sources.md), [dated batches](dated-batches.md) | Shippers say what they cover, and a batch leaves the window by its own time |
+| [connectors](connectors.md), [the import](import-of-vectors.md) | `tail` and `scrape` count their input or leave a hole, and the import models PromQL's vectors |
 | [lines](one-reading-of-a-line.md), [times](times-of-real-logs.md), [envelopes](values-and-envelopes.md), [absent fields](absent-fields.md) | Real logs are read rightly, or refused |
 | [fast parsers](parsers-near-the-limit.md), [a site beside its last release](site-beside-1a9b12ab.md) | What each way in costs |
 | [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
@@ -74,6 +79,7 @@ Older entries use the names that the code had then:
 
 | The coordinator | |
 |---|---|
+| [statuses across terms](statuses-across-terms.md), [a starved leader](starved-leader.md), [the validity of a key](validity-of-a-key.md) | Why a takeover or a storm need take no status away |
 | [store](store.md), [under load](coordinator-under-load.md) | Terms, epochs and failover |
 | [a store for groups](store-for-groups.md), [charts](charts.md) | Thousands of changes at once, formats with versions, and a day of history |
 | [election](election.md), [distance](distance.md), [the beat under loss](beat-under-loss.md), [two routes](two-routes.md), [the mirror](mirror.md), [overload](overload.md), [half-open links](half-open-links.md) | Who takes over and when, across regions, and how sites find them |
@@ -83,6 +89,8 @@ Older entries use the names that the code had then:
 
 | Checking it | |
 |---|---|
+| [judging pages by the rules](judging-pages-by-the-rules.md) | The checker of the nine rules, and their score beside that of b222729a |
+| [five redesigns at once](five-redesigns.md) | What was run on them together, what failed, and what is left to do |
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [checker](checker.md) | Telling a wrong answer from a late one, and what is still excused |
 | [judges that excuse less](judges-that-excuse-less.md), [tests that went with rewrites](tests-that-went-with-rewrites.md) | The excuses that were taken out of the checker, and what covers the faults whose scripts no longer run |

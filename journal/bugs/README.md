@@ -9,24 +9,12 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 - [A site that is added blinds low totals](added-site-blinds-low-totals.md)
 - [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
-- [An incident that ends just after a restore resolves up to 2 s late at Alertmanager](adopted-page-is-shown-for-2-s-again.md)
 - [An alert on a metric that is new to `scrape` pages for most of a window](alert-on-a-newly-scraped-metric-pages.md)
 - [A cluster of Alertmanagers pages again after each resolution](alertmanager-replicas-page-again-after-each-resolution.md)
-- [Another team's short window dropped a rule's timeouts](another-teams-short-window-drops-records.md)
-- [After a stop, a backlog pages as a surge most of a window later](backlog-pages-a-surge-a-window-later.md)
-- [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
-- [A resolution that was waiting in a backup ended a later incident](backup-repeats-a-resolution.md)
 - [Some bulk work was done outside the budget of the leader's step](bulk-work-escapes-the-steps-budget.md)
-- [Two servers with one host name were one source](cloned-servers-are-one-source.md)
 - [After every coordinator restarts with a long history, the first answers can be late](cold-start-with-a-long-history-is-late.md)
-- [`copytruncate` to an unknown place lost the lines of a stop in silence](copytruncate-of-an-empty-log-loses-lines.md)
 - [A total that fires below a large limit outgrows the leader's book](count-below-a-large-limit-outgrows-the-book.md)
-- [A `scrape` that keeps dying before its second reading leaves its rules SAFE](crash-looping-scrape-is-safe.md)
 - [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
-- [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
-- [A region whose sites all die never pages for silence](dead-region-never-pages.md)
-- [`scrape` took a failed exporter for up if it still declared its metric](declared-metric-hides-an-outage.md)
-- [The default check of ages hid timeouts](default-age-hides-timeouts.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](doubt-after-a-duplicate-lasts-too-long.md)
 - [An edit of a setting put thousands of firing keys in doubt for a moment](edit-of-a-setting-doubts-firing-keys.md)
 - [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
@@ -34,17 +22,12 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [After a flood, old customers that begin to fail never fire](flood-elsewhere-hides-old-hosts.md)
-- [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](forgotten-alert-that-no-site-remembers-is-safe.md)
 - [After a restore, a page that had opened since the backup resolved while its failure went on](forgotten-page-resolves-on-a-safe-that-lacks-input.md)
 - [A healthy customer paged because a full site had turned its records away](full-site-pages-a-healthy-customer.md)
 - [A gap pages a comparison of two windows](gap-pages-a-comparison-of-windows.md)
 - [HAProxy's lines with long URLs are rejected](haproxy-lines-with-long-urls-are-rejected.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
-- [Importing one more alert could restart every wait](import-of-another-alert-restarts-every-wait.md)
-- [An imported alert on a counter of seconds saw only whole seconds](imported-counter-of-seconds-counts-whole-units.md)
-- [An imported comparison with the past paged until there was a past](imported-surge-pages-everyone-for-a-whole-offset.md)
 - [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
-- [A page that was kept through maintenance waits for a healthy site's dead source](kept-page-waits-for-a-bystanders-source.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](key-that-found-room-waits-out-its-for.md)
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
@@ -52,49 +35,86 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [Under packet loss, a large fleet has more late changes than the 1% that may be](large-fleets-are-late-under-loss.md)
-- [Input that was all late passed for strays after a fall in traffic](late-input-passes-for-strays.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A change is late if the leader loses a store that is slow](leader-loses-a-slow-store.md)
 - [A leader whose `POST` alone fails at a webhook is replaced late](leader-whose-posts-fail-is-replaced-late.md)
 - [A log format's last variable took in the rest of the line](log-format-last-variable-takes-the-rest.md)
-- [The lines of an unrelated log diluted an imported alert](log-lines-dilute-an-imported-alert.md)
 - [A lone coordinator that restarts, and hears only one site, cannot tell whose clock is wrong](lone-coordinator-and-one-site-disagree-on-the-time.md)
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](long-outage-doubts-a-new-wait.md)
-- [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
 - [A restart on maintenance starts `for` again](maintenance-restarts-a-wait.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
-- [New `decimals` on a `by` field page every firing key again](new-decimals-of-a-key-page-again.md)
 - [A site on a new disk ends the page of a slight failure](new-disk-ends-a-slight-failure.md)
 - [A site's new disk hides a new key's failure elsewhere](new-disk-hides-a-new-keys-failure.md)
+- [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
+- [A new site was SAFE over records that its old seed file had not weighed](old-seed-file-weighs-records-otherwise.md)
+- [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
+- [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
+- [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
+- [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
+- [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
+- [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
+- [Rare seeds give a wrong page or status](rare-wrong-pages.md)
+- [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
+- [A restart withholds the page of a real fall](restart-withholds-a-real-fall.md)
+- [A finding can be late if the majority returns with a coordinator that cannot read the store](restart-without-the-store-delays-the-majority.md)
+- [A metric's first burst was dropped](scrape-drops-a-metrics-first-burst.md)
+- [A clock that NTP slewed quickly made a site missing, or moved the fleet's time](slewing-clock-makes-a-healthy-site-missing.md)
+- [The second Alertmanager pages an ended incident again, and never resolves it](standby-alertmanager-pages-again-and-never-resolves.md)
+- [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
+- [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
+- [A table keeps no room for its keys under a rule with two fields in `by`](table-keeps-no-room-under-two-fields.md)
+- [`tail` sends a log again if an edit has left nothing of its lines](tail-resends-a-rewritten-log.md)
+- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
+- [After a flood and two quick edits, a rule is UNCERTAIN for too long](two-edits-prolong-the-doubt-after-a-flood.md)
+- [An upgrade from ff81bee6 pages falsely if a site is away](upgrade-beside-an-absent-site-pages.md)
+- [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
+- [A site that woke from a pause paged a fall](woken-site-pages-a-fall.md)
+
+## Limits
+
+- [A webhook that takes over a second no longer gets one page at a time](slow-webhook-gets-several-requests.md)
+
+## Fixed
+
+- [Under a short lease, keys went on firing](short-lease-keeps-keys-firing.md)
+- [An incident that ends just after a restore resolves up to 2 s late at Alertmanager](adopted-page-is-shown-for-2-s-again.md)
+- [Another team's short window dropped a rule's timeouts](another-teams-short-window-drops-records.md)
+- [After a stop, a backlog pages as a surge most of a window later](backlog-pages-a-surge-a-window-later.md)
+- [A backlog beyond its bounds drops pages](backlogs-drop-pages.md)
+- [A resolution that was waiting in a backup ended a later incident](backup-repeats-a-resolution.md)
+- [Two servers with one host name were one source](cloned-servers-are-one-source.md)
+- [`copytruncate` to an unknown place lost the lines of a stop in silence](copytruncate-of-an-empty-log-loses-lines.md)
+- [A `scrape` that keeps dying before its second reading leaves its rules SAFE](crash-looping-scrape-is-safe.md)
+- [A dead bystander with no sums holds a page](dead-bystander-with-no-sums-holds-a-page.md)
+- [A region whose sites all die never pages for silence](dead-region-never-pages.md)
+- [`scrape` took a failed exporter for up if it still declared its metric](declared-metric-hides-an-outage.md)
+- [The default check of ages hid timeouts](default-age-hides-timeouts.md)
+- [An alert that a restored store has forgotten can be SAFE if the sites do not remember it](forgotten-alert-that-no-site-remembers-is-safe.md)
+- [Importing one more alert could restart every wait](import-of-another-alert-restarts-every-wait.md)
+- [An imported alert on a counter of seconds saw only whole seconds](imported-counter-of-seconds-counts-whole-units.md)
+- [An imported comparison with the past paged until there was a past](imported-surge-pages-everyone-for-a-whole-offset.md)
+- [A page that was kept through maintenance waits for a healthy site's dead source](kept-page-waits-for-a-bystanders-source.md)
+- [Input that was all late passed for strays after a fall in traffic](late-input-passes-for-strays.md)
+- [The lines of an unrelated log diluted an imported alert](log-lines-dilute-an-imported-alert.md)
+- [After the store is lost, the pages that were open stay open at a webhook](lost-store-strands-webhook-pages.md)
+- [New `decimals` on a `by` field page every firing key again](new-decimals-of-a-key-page-again.md)
 - [A new disk pages a healthy customer for a surge against its past](new-disk-pages-a-surge.md)
 - [A new import is refused beside an old one](new-import-is-refused-beside-an-old-one.md)
 - [A new rule waits two minutes on steady records](new-rule-waits-two-minutes-on-steady-records.md)
 - [A new rule with a short window pages beside a `scrape` that reads seldom](new-short-rule-pages-beside-a-slow-scrape.md)
-- [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
-- [A new site was SAFE over records that its old seed file had not weighed](old-seed-file-weighs-records-otherwise.md)
 - [One dead source is taken for an outage of its whole site](one-dead-source-counts-as-its-whole-site.md)
 - [One series that was NaN made `scrape` drop the whole page](one-nan-series-blinds-scrape.md)
 - [An outage just after a restart pages late](outage-after-a-restart-pages-late.md)
-- [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
 - [An outage beside stray lines pages late, or not at all](outage-beside-strays-is-never-paged.md)
-- [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
-- [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
-- [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
 - [A page outlives its rule's last site](page-outlives-its-rules-last-site.md)
 - [Other rules' pages were late if the leader was lost in a flood](pages-are-late-in-a-flood.md)
-- [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
 - [A paused site paged as it returned](paused-site-pages-as-it-returns.md)
-- [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
-- [Rare seeds give a wrong page or status](rare-wrong-pages.md)
 - [A page that a proxy before Alertmanager refuses is lost if its incident ends first](refused-page-counts-as-heard.md)
 - [A site that rejected every record resolved its page](rejected-records-resolve-a-page.md)
 - [Renaming a site at fault pages again](renamed-site-pages-again.md)
 - [A page can come again after more than 1,000 others](repeats-past-a-thousand-ids.md)
-- [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
 - [One outage pages twice if its largest site restarts just after the page](restart-pages-one-outage-twice.md)
 - [With `--retire-on-stop`, a restart of a shipper paged a low total](restart-with-retire-on-stop-pages.md)
-- [A restart withholds the page of a real fall](restart-withholds-a-real-fall.md)
-- [A finding can be late if the majority returns with a coordinator that cannot read the store](restart-without-the-store-delays-the-majority.md)
 - [A restored store was SAFE over sites that had been replaced](restore-is-safe-over-sites-that-were-replaced.md)
 - [A backup from during an incident makes the finished alert fire again](restore-revives-finished-alert.md)
 - [After a restore, a page whose labels have since been edited is repeated, and is not resolved](restore-strands-a-relabelled-page.md)
@@ -104,46 +124,27 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [The runbook's way to restore the fleet paged for healthy regions](restoring-labels-pages.md)
 - [What a metric gained while it was off the page counted as a surge](scrape-counts-an-outage-as-a-surge.md)
 - [`scrape` silently dropped a first count as another collector recovered](scrape-drops-a-count-as-another-collector-recovers.md)
-- [A metric's first burst was dropped](scrape-drops-a-metrics-first-burst.md)
 - [A metric that expired left its source down for good](scrape-is-down-for-good-once-a-metric-expires.md)
 - [A `scrape` that started in its exporter's outage was up](scrape-that-starts-in-an-outage-is-up.md)
 - [A short absence pages a failing customer again](short-absence-pages-a-failing-customer-again.md)
 - [A silent key waits two minutes for a missing site that has many keys](silent-key-waits-for-a-large-site.md)
 - [A restart pages before the shipper has caught up](site-restart-pages-before-its-shipper-catches-up.md)
-- [A clock that NTP slewed quickly made a site missing, or moved the fleet's time](slewing-clock-makes-a-healthy-site-missing.md)
-- [The second Alertmanager pages an ended incident again, and never resolves it](standby-alertmanager-pages-again-and-never-resolves.md)
 - [A start on a fast clock piled a site's records into one tick](start-on-a-fast-clock-piles-records-into-one-tick.md)
-- [On a narrow line, statuses are late after a takeover or a site's return](state-outgrows-the-line.md)
 - [A stopped `scrape` paged for a drop in traffic](stopped-scrape-raises-a-page.md)
 - [A dead `tail` left its rules SAFE](stopped-tail-leaves-a-rule-safe.md)
 - [`store save` saved a store that was behind](store-save-saves-a-store-that-is-behind.md)
-- [A storm that meets a failover is late](storm-across-a-failover-is-late.md)
 - [A webhook that slowed down in a storm had six pages queued before another rule's](storm-queues-before-another-rules-page.md)
 - [Stray lines beside rare batches keep a site UNCERTAIN](strays-beside-rare-batches-blind-a-site.md)
-- [A table keeps no room for its keys under a rule with two fields in `by`](table-keeps-no-room-under-two-fields.md)
 - [`tail` left HAProxy's timeouts out of a short rule](tail-drops-haproxys-timeouts.md)
 - [`tail` joins half a line, whose end was dropped, to the next line](tail-glues-a-dropped-half-line-to-the-next-line.md)
-- [`tail` sends a log again if an edit has left nothing of its lines](tail-resends-a-rewritten-log.md)
 - [After a rotation with `extension`, `tail` sends another log too](tail-sends-another-log-after-an-extension-rotation.md)
 - [`tail` skipped a batch after a long stop, or a file with another's first 4 KiB](tail-skips-a-batch-after-a-long-stop.md)
 - [`tail` skips a file behind a link that has moved on twice](tail-skips-a-file-behind-a-link.md)
 - [A takeover during a restart pages falsely](takeover-during-a-site-restart-pages-falsely.md)
 - [A takeover just after a site's restart pages a low total](takeover-just-after-a-restart-pages.md)
-- [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
-- [After a flood and two quick edits, a rule is UNCERTAIN for too long](two-edits-prolong-the-doubt-after-a-flood.md)
 - [An unrelated `NAME_up 0` blinds a counter that has yet to count](unrelated-up-gauge-blinds-a-blank-counter.md)
-- [An upgrade from ff81bee6 pages falsely if a site is away](upgrade-beside-an-absent-site-pages.md)
-- [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
 - [A site on an empty disk forgets a dead source](wiped-site-forgets-a-dead-source.md)
-- [A site that woke from a pause paged a fall](woken-site-pages-a-fall.md)
 - [A wrong clock keeps a secured site from starting](wrong-clock-keeps-a-secured-site-from-starting.md)
-
-## Limits
-
-- [A webhook that takes over a second no longer gets one page at a time](slow-webhook-gets-several-requests.md)
-
-## Fixed
-
 - [An accepted loss hid later damage to older segments](accepted-loss-hides-later-damage.md)
 - [An incident pages Alertmanager again if etcd is lost a second time](adopted-id-is-lost-with-etcd.md)
 - [Alertmanager calls a live page resolved 15 minutes after the coordinators are lost](alertmanager-resolves-pages-of-lost-coordinators.md)

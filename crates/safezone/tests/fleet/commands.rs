@@ -93,7 +93,10 @@ fn an_imported_alert_fires_for_series_that_lack_a_label_which_it_groups_by() {
     };
     let expr = "sum by (customer, zone) (increase(r{zone!~'.*e'}[1m])) > 5";
     let alerts = write("alerts.yml", &format!("groups: [{{ rules: [{{ alert: A, expr: {expr:?} }}] }}]"));
-    write("rules.toml", &crate::harness::safezone(&["rules", "import", "prometheus", &alerts, "--log-metric", "r"]));
+    write(
+        "rules.toml",
+        &crate::harness::safezone(&["rules", "import", "prometheus", &alerts, "--log-metric", "r"]),
+    );
     let cases = r#"
         rules = "rules.toml"
         [[test]]

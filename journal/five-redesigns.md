@@ -1,0 +1,36 @@
+# Five redesigns at once
+
+The outside review of b222729a put its 113 known issues down to a few causes. [Sources](sources.md) and [dated batches](dated-batches.md), [the nine rules](nine-rules.md), [the connectors](connectors.md) and [the import](import-of-vectors.md),
+[generations](generations.md) with [the pager's cells](pager-cells.md), and [takeovers](statuses-across-terms.md) were built side by side to remove those. This file has what concerns them all.
+
+## The shared change of formats
+
+We could break the wire once, or append sections that an older node skips. Everything fitted into appended sections, so the version is still 7, and a fleet upgrades one node at a time.
+The store has only new tags. The site's log has one new kind of frame, and checkpoints have format 4. Two archives of b222729a were checked in before any of that changed, one of them with open, held, kept, withheld and waiting pages.
+
+`Gaps` stayed the only thing that the sources tell the rules for pages. A gap gained its size, so that one dead server of thirty is filled in as a thirtieth of its site.
+
+## What the list of known issues says
+
+Of the 113 rows, 75 have left the list. **That is not 75 fixes.** About 20 became [stated biases](../docs/guarantees.md#the-biases) or documented limits, where the product behaves as it did or nearly so. Nine rows are new, and at least four of those are regressions.
+Most of the fixes rest on tests by their own authors. Nobody else has yet tried to break a redesign on real processes, or checked the tests that were replaced.
+
+## What is wrong
+
+The whole suite first ran at afb7d7b0: 2,605 tests passed and 21 failed, and both black-box checks failed. Most of those have been mended since. These had not been when this was written:
+
+| What fails | What is known |
+|---|---|
+| The saved plans `negative-part-returns-as-a-fall` and `returned-site-shrinks-a-missing-sites-part` | Each has a false page, and b222729a passed both. They are regressions, so they are not marked as known failures, and the test of saved plans fails |
+| `a_fleet_outlives_the_links_that_heavy_loss_ends_and_its_lateness_is_counted` | It needs a change after 200 s under 30% loss. b222729a has one in 8 of 8 seeds, and this code in 5 of 7, which is too few to tell a regression from chance |
+| `checks/promises.py --short`, in some runs | A page is held for a site that died just before the failure ended elsewhere. The machine compares one cut with the next, where rule 6 asks about the other sites at the tick of the departure |
+| The review's scripts `still_data` and `rules_test_resolves_a_key_while_its_rule_is_blind` | Both were closed at b222729a. `waits_run_on_through_ticks_that_nobody_judged` failed once, on starved cores |
+
+`checks/week.py` had a stuck page in one of four runs, for a bystander that was lost with the leader. f4ab5301 is meant to mend that.
+The review's `restore_resolves_a_firing_page` fails as the design says that it must, and [a mended copy](generations.md) passes. Its `digit_field_never_pages` races with an edit, also at b222729a.
+
+## Wrong guesses
+
+- We expected the machine and its checker to meet in the simulator, and that to be enough. They agreed on fresh seeds while `still_data` failed on real processes for every kind of event, since the checker accepts any set of awaited sites.
+- We expected fewer lines. `notify` fell from 9,734 to 7,922, short of 7,500, and the connectors grew from 3,487 to 4,064.
+- Several changes had had only the linter since their last rebase. The whole suite first ran too late to mend all that it found.
