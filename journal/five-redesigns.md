@@ -12,12 +12,12 @@ The store has only new tags. The site's log has one new kind of frame, and check
 
 ## What the list of known issues says
 
-Of the 113 rows, 75 have left the list. **That is not 75 fixes.** About 20 became [stated biases](../docs/guarantees.md#the-biases) or documented limits, where the product behaves as it did or nearly so. Nine rows are new, and at least four of those are regressions.
-Most of the fixes rest on tests by their own authors. Nobody else has yet tried to break a redesign on real processes, or checked the tests that were replaced.
+Of the 113 rows, 75 have left the list. **That is not 75 fixes.** About 20 became [stated biases](../docs/guarantees.md#the-biases) or documented limits, where the product behaves as it did or nearly so. Fifteen rows are new, and at least four of those are regressions.
+Most of the fixes rest on tests by their own authors. The sources, the connectors and the import have had one short outside test, and the other redesigns none. [The review of the replaced tests](review-of-tests-changed-after-b222729a.md) read only a part of them, and found loosenings that are not justified, and one weakening of the first promise.
 
 ## What is wrong
 
-The whole suite first ran at afb7d7b0: 2,605 tests passed and 21 failed, and both black-box checks failed. Most of those have been mended since. These had not been when this was written:
+The whole suite first ran at afb7d7b0: 2,605 tests passed and 21 failed, and both black-box checks failed. At 85a93405 2,639 passed and 2 failed, which are the first two rows below.
 
 | What fails | What is known |
 |---|---|
@@ -26,8 +26,30 @@ The whole suite first ran at afb7d7b0: 2,605 tests passed and 21 failed, and bot
 | `checks/promises.py --short`, in some runs | A page is held for a site that died just before the failure ended elsewhere. The machine compares one cut with the next, where rule 6 asks about the other sites at the tick of the departure |
 | The review's scripts `still_data` and `rules_test_resolves_a_key_while_its_rule_is_blind` | Both were closed at b222729a. `waits_run_on_through_ticks_that_nobody_judged` failed once, on starved cores |
 
-`checks/week.py` had a stuck page in one of four runs, for a bystander that was lost with the leader. f4ab5301 is meant to mend that.
+`checks/week.py` had a stuck page in one of four runs, for a bystander that was lost with the leader. f4ab5301 is meant to mend that. Both black-box checks passed their one run at 85a93405.
 The review's `restore_resolves_a_firing_page` fails as the design says that it must, and [a mended copy](generations.md) passes. Its `digit_field_never_pages` races with an edit, also at b222729a.
+
+## Fixes that are not in the product yet
+
+The commits `85a93405..bb387c24` are in the history, and not in the tree, since the whole suite has not run on them. They have fixes for the first three rows above, for most of `still_data`'s failures, for `rules test`, and for `tail`'s three seeds.
+The test under heavy loss leant on its dice: over 60 seeds b222729a makes 13.5 ± 0.5 changes, and this code 13.6 ± 0.4. The early page after a pause is in b222729a too: a cut from before the pause is judged again if a site is missed just after it.
+7b25e4fe has the simulator drive the site's sources, and bf3aae37 has the checker ask for which sites a page is held. Neither is finished.
+
+## What a tester found
+
+These showed on real processes at 85a93405, and none is mended.
+
+| Harm | How to see it |
+|---|---|
+| A page resolves | A server with half of its site's traffic fails for part of a window, and then goes dark. The rule is UNCERTAIN |
+| A wrong SAFE | Of two clones with one name, the large and failing one dies. The small one restarts with its own state, and takes the dead one's place |
+| A wrong SAFE | A server joins with half of the traffic, and dies. Its share seems to be taken over the whole window, and so is within the tolerance |
+| A false page | A log of two days ago is unpacked beside a log that is named by the day, and counts as current |
+| A false page | An imported `rate(x) == 0` for each series fires for one that the exporter has removed |
+| Input counts twice | A log is copied to a name under `tail`'s pattern. Or `tail` or `scrape` starts on an older copy of its state, and sends time that is covered |
+| A late resolution | A held page and `source_down` outlast `sources retire` by nearly a window |
+
+Counts stayed exact through 40 kills and pauses with rotations, backlogs paged nobody, and true failures inside them paged.
 
 ## Wrong guesses
 
