@@ -156,12 +156,15 @@ impl Incidents<'_> {
             // The record does not say which sites had no room for a key.
             !self.alert.unwatched.is_empty() || lacking_ms.any(|ms| ranges::overlap(&ms, &since_ms))
         };
+        let awaited = Vec::from_iter(site_numbers(&after.waiting_for));
         if before.phase != Phase::Held
             && !self.may_have_held((self.easing_ms(), look.tick, first), may_be_back)
         {
             wrong("the seen value has not been back for a lease".into())
-        } else if let Some(site) = site_numbers(&after.waiting_for).find(|site| !may_be_awaited(site)) {
+        } else if let Some(site) = awaited.iter().find(|site| !may_be_awaited(site)) {
             wrong(format!("site-{site}, which it waits for, has lacked nothing during its incident"))
+        } else if let Some(site) = self.takers_to_await(span, look).iter().find(|it| !awaited.contains(it)) {
+            wrong(format!("it does not wait for site-{site}, which took its failure"))
         } else {
             Ok(())
         }

@@ -22,7 +22,7 @@ impl Incidents<'_> {
             Err("its few records at hand were across, and a site that had left was unseen")
         } else if self.awaits_every_site(look).must {
             Err("it had to wait for every site")
-        } else if self.must_await_its_takers(span, look) {
+        } else if !self.takers_to_await(span, look).is_empty() {
             Err("the sites that took its failure with them were unseen")
         } else {
             Ok(())
@@ -184,25 +184,26 @@ impl Incidents<'_> {
         self.any_site(look, Sight::is_unseen, has_kept_it).may
     }
 
-    /// Whether they must be, and must have been since they left, with no sign of the failure at the other sites meanwhile.
-    fn must_await_its_takers(&self, span: &Span, look: &Look) -> bool {
+    /// Those that are unseen, if half must be and have been since they left, with no sign of the failure at the other sites meanwhile.
+    pub(super) fn takers_to_await(&self, span: &Span, look: &Look) -> Vec<usize> {
         let takers = self.takers(span, look);
         let has_stayed = |(site, departure, odds): &&(&Site, &Departure, Odds)| {
             let is_it = |_: &Site, it: &Departure| Odds { may: true, must: std::ptr::eq(it, *departure) };
             odds.must && self.one_site(site, look, Sight::is_unseen, is_it).must
         };
         let stayed = Vec::from_iter(takers.iter().filter(has_stayed));
-        let Some(first) = stayed.iter().map(|(_, it, _)| it.left.end).min() else { return false };
+        let Some(first) = stayed.iter().map(|(_, it, _)| it.left.end).min() else { return Vec::new() };
         let may_be_back = |(site, departure, _): &&(&Site, &Departure, Odds)| {
             departure.unseen_ms.end < look.made_ms.end
                 || !self.one_site(site, look, Sight::is_unseen, |_, _| Odds { may: true, must: true }).must
         };
         let held = self.held_ticks(span);
         let mut since = (first..look.tick).filter(|tick| !ranges::holds(&held, *tick));
-        takers.iter().filter(may_be_back).count() <= stayed.len()
+        let hold = takers.iter().filter(may_be_back).count() <= stayed.len()
             && !since.any(|tick| {
                 [Lean::Failing, Lean::FewAndFailing].into_iter().any(|it| self.may_see(&self.look(tick), it))
-            })
+            });
+        stayed.iter().filter(|_| hold).map(|(site, ..)| site.number).collect()
     }
 
     /// The ticks of the findings that were made while an incident was held.

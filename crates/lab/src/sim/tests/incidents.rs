@@ -123,17 +123,16 @@ fn a_wait_goes_on_while_sites_come_and_go() {
 /// No time between two outages is as long as the wait, so no status is ever owed.
 #[test]
 fn a_rule_that_stops_answering_is_caught_though_nobody_listened_to_the_pager() {
-    for by in BY {
-        let absences = [away(2, 35..65), away(3, 60..90), away(4, 85..115), away(2, 110..150)];
+    // A site that leaves as a key begins to fail may explain that. So there it leaves sooner, and the page is owed for certain.
+    for (by, second_leaves) in BY.into_iter().zip([60, 38]) {
+        let absences = [away(2, 35..65), away(3, second_leaves..90), away(4, 85..115), away(2, 110..150)];
         let mut record = story(&format!("{ERRORS}, for = '25s'"), by, &[(0, 50..120)], &absences);
         assert_pages(&record, &[(true, 78..91), (false, 124..136)]);
         (record.pages, record.hearing) = (None, None);
         assert_eq!(promises::check(&record).broken, []);
         assert_eq!(Silences::of(&record).broken(&record), []);
 
-        // A site that leaves as a key begins to fail may explain that, so its page is not owed for certain.
-        let silences = [(100, Promise::PageResolves), (70, Promise::PageInTime)];
-        for (silent_from, promise) in silences.into_iter().take(if by == BY[0] { 2 } else { 1 }) {
+        for (silent_from, promise) in [(100, Promise::PageResolves), (70, Promise::PageInTime)] {
             let silent_ms = record.from_ms + 1000 * (silent_from - 33);
             record.sightings.retain(|seen| seen.at_ms < silent_ms);
             find(&promises::check(&record), promise, Wrong);

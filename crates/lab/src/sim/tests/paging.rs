@@ -215,6 +215,15 @@ fn rule_7_a_page_is_held_after_a_lease_and_a_failure_elsewhere_is_then_a_new_pag
 }
 
 #[test]
+fn rule_7_a_page_is_held_for_the_site_that_took_its_failure() {
+    for by in BY {
+        let record = story(ERRORS, by, &[(0, 40..160)], &[away(3, 35..160), away(0, 65..160)]);
+        assert_passes(&record, &[(47, Opens), (75, IsHeldFor(0))]);
+        assert_caught(&record, &[(47, Opens), (75, IsHeldFor(3))], "does not wait for site-0");
+    }
+}
+
+#[test]
 fn rule_8_maintenance_drops_a_hold_at_once_or_after_unseen_for() {
     let rule = format!("{ERRORS}, unseen_for = '30s'");
     let excused_at = |second: u64| episode(1000 * second, 150_000 - 1000 * second, Fault::Maintenance(0));
