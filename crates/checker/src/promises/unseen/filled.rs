@@ -76,6 +76,7 @@ impl Values<'_> {
                 let fills = self.fills(alert, site, held, look, &standing, (most_words, !is_barred))?;
                 for own in self.at_hand(alert, site, held, look)? {
                     all.extend(fills.iter().map(|fill| added(&own, fill, 1.0)));
+                    all.extend(self.evened(alert, site, held, look, &own));
                 }
             }
             all.dedup();
@@ -107,6 +108,23 @@ impl Values<'_> {
             fills.extend(words.all.iter().take(most_words).map(|word| self.part_of(word, &weights)));
         }
         Some(fills)
+    }
+
+    /// Under a comparison of windows, the sums of a site with holes and no last word are stretched, or left out if it lacks a whole window.
+    fn evened(&self, alert: &Alert, site: &Site, held: Held, look: &Look, sums: &[i128]) -> Vec<Sums> {
+        let windows = &self.case.oracle.rule.windows;
+        let Held::Sight(sight @ Sight::AtHand(_), Some(departure)) = held else { return Vec::new() };
+        if windows.iter().all(|it| *it == windows[0]) || !self.may_lack_word(alert, departure, look) {
+            return Vec::new();
+        }
+        let evened = |sight: &Sight| {
+            let Sight::AtHand(holes) = sight else { return None };
+            let had = Vec::from_iter(windows.iter().map(|it| 1.0 - uncovered(holes, it, look.tick)));
+            let has_each = had.iter().all(|part| *part > 0.0);
+            let weights = had.iter().map(|part| if has_each { 1.0 / part } else { 0.0 });
+            Some(self.part_of(sums, &Vec::from_iter(weights)))
+        };
+        site.reported_sights(look).chain([sight]).filter_map(evened).collect()
     }
 
     /// Some sums, each times its weight. A statistic of records takes a whole number of them.
