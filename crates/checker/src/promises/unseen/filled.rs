@@ -191,7 +191,8 @@ impl Values<'_> {
         let first = Tick::at(case.record.from_ms).0.saturating_sub(case.news_ticks());
         let oldest = first.min(departure.lacking_since);
         let (mut since, heard_at) = heard(departure.lacking_since + 2).unwrap_or((oldest, 0));
-        if self.may_forget(heard_at, departure.unseen_ms.end + case.oracle.rule.span_ticks() * TICK_MS) {
+        let lacks_until_ms = departure.unseen_ms.end.saturating_add(case.oracle.rule.span_ticks() * TICK_MS);
+        if self.may_forget(heard_at, lacks_until_ms) {
             let stored = departure.lacking_since.saturating_sub(STORED_TICKS + case.grace_ticks());
             since = heard(stored).map_or(first.min(stored), |(tick, _)| tick).min(since);
         }
