@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
+use safezone_coordinator::json::State;
 use safezone_protocol::{TICK_MS, Tick};
 use safezone_rules::Window;
 use safezone_zones::Condition;
@@ -182,10 +183,12 @@ impl Values<'_> {
                     .map(|it| (it.tick.0, Tick::at(it.at_ms).0 + 1))
             }
             None => {
-                let cuts = alert.changes().into_iter().filter_map(|seen| seen.status.cut_tick);
-                cuts.filter(|cut| cut + case.grace_ticks() <= before && self.was_complete(look, site, *cut))
-                    .max()
-                    .map(|cut| (cut, cut))
+                let cuts = alert.changes().into_iter().filter_map(|seen| {
+                    let cut = seen.status.cut_tick.filter(|cut| cut + case.grace_ticks() <= before)?;
+                    let is_whole = seen.status.status == State::Safe && seen.status.excluded_sites.is_empty();
+                    (is_whole && !alert.is_key || self.was_complete(look, site, cut)).then_some(cut)
+                });
+                cuts.max().map(|cut| (cut, cut))
             }
         };
         let first = Tick::at(case.record.from_ms).0.saturating_sub(case.news_ticks());
@@ -230,7 +233,7 @@ impl Values<'_> {
             let is_after_a_loss = || {
                 case.faults
                     .iter()
-                    .any(|it| is_loss(&it.kind) && (left_ms..at_ms - SLACK_MS).contains(&it.from_ms))
+                    .any(|it| is_loss(&it.kind) && (left_ms..=at_ms - SLACK_MS).contains(&it.from_ms))
                     && lost_ms.iter().any(|ms| {
                         ms.start == departure.unseen_ms.start || ms.start == departure.unseen_ms.end
                     })

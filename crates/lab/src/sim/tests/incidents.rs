@@ -123,9 +123,9 @@ fn a_wait_goes_on_while_sites_come_and_go() {
 /// No time between two outages is as long as the wait, so no status is ever owed.
 #[test]
 fn a_rule_that_stops_answering_is_caught_though_nobody_listened_to_the_pager() {
-    // A site that leaves as a key begins to fail may explain that. So there it leaves sooner, and the page is owed for certain.
-    for (by, second_leaves) in BY.into_iter().zip([60, 38]) {
-        let absences = [away(2, 35..65), away(3, second_leaves..90), away(4, 85..115), away(2, 110..150)];
+    // A site that leaves as a key begins to fail may explain that. So there one has left before, and the page is owed for certain.
+    let in_turn = vec![away(2, 35..65), away(3, 60..90), away(4, 85..115), away(2, 110..150)];
+    for (by, absences) in BY.into_iter().zip([in_turn, vec![away(2, 35..150)]]) {
         let mut record = story(&format!("{ERRORS}, for = '25s'"), by, &[(0, 50..120)], &absences);
         assert_pages(&record, &[(true, 78..91), (false, 124..136)]);
         (record.pages, record.hearing) = (None, None);
