@@ -108,6 +108,7 @@ impl Word {
         let (tick, gaps) = (tick - age, Gaps::default());
         let totals_tick = Tick(tick.0.saturating_add(totals_after));
         LastWord {
+            all_sites: Rows::default(),
             tick,
             log,
             gaps,

@@ -190,3 +190,19 @@ fn a_return_is_no_new_page_although_the_others_are_across_without_a_site_that_ha
         assert_eq!(told(&stage), ["firing"], "{config}");
     }
 }
+
+#[test]
+fn a_site_that_dies_as_the_failure_ends_elsewhere_holds_no_page_for_the_part_that_it_once_had() {
+    for config in crate::absences::totals("above = 200") {
+        let mut stage = crate::absences::staged(&config, [0; 3]);
+        for totals in [[150, 63, 0], [400, 64, 0]] {
+            crate::absences::set_totals(&mut stage, totals);
+            stage.run(5_000);
+        }
+        stage.cut_off.insert((1, 0));
+        stage.run(500);
+        crate::absences::set_totals(&mut stage, [0, 64, 0]);
+        stage.run(25_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}

@@ -145,7 +145,14 @@ impl LedgerProver {
             {
                 gaps.note(Caveat::LostInput, through);
             }
+            let all_sites = self.named.of_note().filter_map(|id| {
+                self.row_at(site, id).filter(|_| self.book.counts(site))?;
+                let tally = self.tally(self.hashing.bucket(id));
+                let key = tally.keys.iter().find(|it| it.id == id && tally.with_floors == 0)?;
+                Some((id, key.sums.to_vec()))
+            });
             let word = LastWord {
+                all_sites: all_sites.collect(),
                 tick: stated.tick,
                 log: stated.log,
                 gaps,

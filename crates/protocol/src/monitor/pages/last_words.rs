@@ -31,6 +31,8 @@ pub(crate) struct LastWord {
     pub totals_tick: Tick,
     /// What it had when other sites left before it, if that is known. The totals of their words have that much of it.
     pub earlier: Rows,
+    /// The sums over all sites at hand at its tick, of the keys for which those are known and may have an alert. Not stored.
+    pub all_sites: Rows,
 }
 
 impl LastWord {
@@ -54,6 +56,7 @@ impl LastWord {
             sums: stretch(&self.sums),
             totals: stretch(&self.totals),
             earlier: stretch(&self.earlier),
+            all_sites: stretch(&self.all_sites),
             floors: self.floors.map(|floor| [floor[0] * least]),
             ..self
         }

@@ -394,11 +394,15 @@ impl<'a> Values<'a> {
                 it.word.zip(first_opened(track)).is_some_and(|(word, opened)| word.tick >= opened + lease)
             };
             let excess = excess_under(&self.rule.condition);
+            let had_others = || {
+                let all = left.iter().min_by_key(|it| it.seen_through)?.word?.all_sites.get(self.key)?;
+                self.level(&difference(all, &difference(&with, self.sums)), track)
+            };
             let were_well =
                 self.last.is_none() && left.iter().all(is_late) && excess(&with) <= excess(self.sums);
             Some(
                 self.level(&with, track) == Some(Level::Back)
-                    && (were_well || self.level(&without, track) > Some(Level::Back)),
+                    && (were_well || self.level(&without, track).max(had_others()) > Some(Level::Back)),
             )
         };
         let left = if left.is_empty() || are_cleared() == Some(true) { &[] } else { &left[..] };

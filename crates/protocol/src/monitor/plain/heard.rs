@@ -15,20 +15,21 @@ use crate::{SiteId, Tick};
 struct Newest {
     part: Part,
     /// The total of all sites' newest sums when it came.
-    total: Option<Vec<i128>>,
+    total: Vec<i128>,
     /// Its largest part at the times when other sites have lately left.
     earlier: Option<Part>,
 }
 
 impl Newest {
-    fn word(&self) -> LastWord {
+    fn word(&self, is_low: bool) -> LastWord {
         let Part { log, ref sample } = self.part;
         LastWord {
             tick: sample.tick,
             log,
             gaps: sample.gaps.clone(),
             sums: [(KEY_ID, &sample.sums)].into_iter().collect(),
-            totals: self.total.iter().map(|total| (KEY_ID, total)).collect(),
+            totals: is_low.then_some((KEY_ID, &self.total)).into_iter().collect(),
+            all_sites: [(KEY_ID, &self.total)].into_iter().collect(),
             earlier: self.earlier.iter().map(|it| (KEY_ID, &it.sample.sums)).collect(),
             totals_tick: sample.tick + 1,
             ..LastWord::default()
@@ -39,8 +40,9 @@ impl Newest {
 #[derive(Clone, Debug)]
 pub(super) struct Heard {
     by_site: BTreeMap<SiteId, Newest>,
-    /// Their total, if the rule fires on silence.
-    total: Option<Vec<i128>>,
+    total: Vec<i128>,
+    /// Whether the rule fires on silence.
+    is_low: bool,
     last_words: Vec<(SiteId, LastWord)>,
     /// For a total, what they were at the last two of some calm ticks that lie a window apart, the older first.
     earlier: [Option<CompletedCut>; 2],
@@ -52,7 +54,8 @@ impl Heard {
         let (by_site, last_words, earlier) = Default::default();
         Self {
             by_site,
-            total: fires_on_silence(rule).then(|| vec![0; rule.condition.dims()]),
+            total: vec![0; rule.condition.dims()],
+            is_low: fires_on_silence(rule),
             last_words,
             earlier,
             unseen_for_ticks: rule.unseen_for_ticks(),
@@ -79,14 +82,14 @@ impl Heard {
         let earlier = self.by_site.get_mut(&site).and_then(|old| old.earlier.clone());
         let earlier = earlier.filter(|it| part.sample.tick < it.sample.tick + self.unseen_for_ticks);
         self.remove(site, is_outlived);
-        self.total = self.total.take().map(|total| add_up(total.len(), [&total[..], &part.sample.sums]));
+        self.total = add_up(self.total.len(), [&self.total[..], &part.sample.sums]);
         self.by_site.insert(site, Newest { part: part.clone(), total: self.total.clone(), earlier });
     }
 
     /// The parts of a cut come one by one, so only now is the total known that each was a part of.
     pub fn note_cut(&mut self, cut: &CompletedCut) {
         let of_cut = self.by_site.values_mut().filter(|newest| newest.part.sample.tick == cut.tick);
-        of_cut.filter_map(|newest| newest.total.as_mut()).for_each(|total| total.clone_from(&cut.total));
+        of_cut.for_each(|newest| newest.total.clone_from(&cut.total));
     }
 
     pub fn keep_only(&mut self, present: &[SiteId]) {
@@ -96,9 +99,9 @@ impl Heard {
 
     pub fn remove(&mut self, site: SiteId, is_last_word: bool) {
         let Some(newest) = self.by_site.remove(&site) else { return };
-        self.total = self.total.take().map(|total| difference(&total, &newest.part.sample.sums));
-        self.last_words.extend(is_last_word.then(|| (site, newest.word())));
-        for other in self.by_site.values_mut().take_while(|_| is_last_word && self.total.is_some()) {
+        self.total = difference(&self.total, &newest.part.sample.sums);
+        self.last_words.extend(is_last_word.then(|| (site, newest.word(self.is_low))));
+        for other in self.by_site.values_mut().take_while(|_| is_last_word && self.is_low) {
             if other.earlier.as_ref().is_none_or(|it| it.sample.sums <= other.part.sample.sums) {
                 other.earlier = Some(other.part.clone());
             }
@@ -108,7 +111,7 @@ impl Heard {
     /// What each site's last word would be now, unless there are more than so many.
     pub fn words(&self, most: usize) -> Vec<(SiteId, LastWord)> {
         let all = self.by_site.iter().take_while(|_| self.by_site.len() <= most);
-        all.map(|(site, newest)| (*site, newest.word())).collect()
+        all.map(|(site, newest)| (*site, newest.word(self.is_low))).collect()
     }
 
     /// Each site's newest sums.
