@@ -1007,3 +1007,27 @@ fn a_quick_restart_just_after_a_pause_pages_no_low_total() {
     assert_eq!(paused, 0);
     assert_eq!(restarted, 0, "its restart has paged");
 }
+
+#[test]
+fn a_site_that_leaves_with_a_hole_is_no_fall_of_the_others() {
+    for config in totals("below = 1000") {
+        let mut stage = staged(&config, [100, 200, 710]);
+        stage.note_downtime(2, 100);
+        stage.run(15_000);
+        stage.cut_off.extend([(1, 0), (2, 0)]);
+        stage.run(30_000);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+    }
+}
+
+#[test]
+fn a_hole_adds_nothing_to_a_last_word_that_has_as_many_records_as_before() {
+    for config in totals("above = 10") {
+        let mut stage = staged(&config, [-500, 100, 400]);
+        stage.note_downtime(2, 100);
+        stage.run(5_000);
+        stage.cut_off.extend([(0, 0), (2, 0)]);
+        stage.run(30_000);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+    }
+}

@@ -26,8 +26,9 @@ pub(in crate::monitor) enum Run {
 /// One site's absence, from when its sums were last complete until they are again.
 #[derive(Clone, Copy, Debug)]
 struct Absence {
-    /// See [`Absent`] for these five.
+    /// See [`Absent`] for these six.
     since: Tick,
+    left: Tick,
     seen_through: Tick,
     serial: u64,
     was_met_under_another_rule: bool,
@@ -61,6 +62,8 @@ pub(in crate::monitor) struct Absent<'a> {
     pub is_draining: bool,
     /// When it last became unseen.
     pub since: Tick,
+    /// The same, unless it has gone missing since then.
+    pub left: Tick,
     /// No cut of a later tick had all of its sums.
     pub seen_through: Tick,
     /// Whether it has been unseen for `unseen_for`.
@@ -244,12 +247,14 @@ impl Absences {
             let mut absence = old.filter(|_| !has_left).unwrap_or_else(|| {
                 let is_met = old.is_none() && since + PROMISE_MS / TICK_MS < self.judged_through;
                 self.serial += 1;
+                let left = since;
                 let (since, seen_through, is_dropped) = (old.filter(|old| old.was_unseen))
                     .map_or((since, seen_through, false), |old| {
                         (old.since, old.seen_through, old.is_dropped)
                     });
                 Absence {
                     since,
+                    left,
                     seen_through,
                     serial: if is_met { 0 } else { self.serial },
                     was_met_under_another_rule: false,
@@ -300,6 +305,7 @@ impl Absences {
                 is_excused: is_missing && scope.excluded.binary_search(&site).is_ok(),
                 is_draining,
                 since: absence.since,
+                left: absence.left,
                 seen_through: absence.seen_through,
                 has_run_out: (is_missing || is_draining) && tick >= absence.since + rule.unseen_for_ticks(),
                 serial: absence.serial,

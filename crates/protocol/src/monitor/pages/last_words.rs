@@ -199,8 +199,16 @@ impl LastWords {
             let mut sums = own.to_vec();
             match old.and_then(|old| old.sums.get(key)) {
                 Some(old) => {
-                    let [had, has] = [old, own].map(|sums| rule.condition.count(sums) as f64);
-                    let most = if is_lost && had > 0.0 { (1.0 - has / had).max(0.0) } else { 1.0 };
+                    let short =
+                        |had: i128, has: i128| (had != 0).then(|| (1.0 - has as f64 / had as f64).max(0.0));
+                    // Sums that are all as large as they were lack nothing, as far as can be told.
+                    let most = match is_lost {
+                        true => short(rule.condition.count(old), rule.condition.count(own)),
+                        false => {
+                            old.iter().zip(own).filter_map(|(had, has)| short(*had, *has)).reduce(f64::max)
+                        }
+                    };
+                    let most = most.unwrap_or(1.0);
                     add_scaled(rule, &mut sums, old, uncovered.iter().map(|part| part.min(most)));
                 }
                 None if is_lost => {}

@@ -190,7 +190,7 @@ impl<'a> Values<'a> {
             return false;
         };
         let (now, theirs) = others.get_or_init(|| self.others());
-        let left_later = theirs.partition_point(|(since, _)| *since >= word.totals_tick.min(absent.since));
+        let left_later = theirs.partition_point(|(since, _)| *since >= word.totals_tick.min(absent.left));
         let Some((_, theirs)) = theirs[..left_later].last() else { return false };
         let value = |sums: &[i128]| self.rule.condition.estimate(sums);
         let values = value(total).zip(value(&difference(total, theirs))).zip(value(now));
@@ -202,7 +202,7 @@ impl<'a> Values<'a> {
         let at_hand = self.absent().filter_map(|it| self.lacks.part(it.site, self.key));
         let now = difference(self.sums, &add_up(self.sums.len(), at_hand));
         // A site at hand has been a part of every total.
-        let since = |it: &Absent<'_>| if self.lacks.is_at_hand(it.site) { Tick(u64::MAX) } else { it.since };
+        let since = |it: &Absent<'_>| if self.lacks.is_at_hand(it.site) { Tick(u64::MAX) } else { it.left };
         let part =
             |(it, _): &(&Absent<'_>, _)| Some((since(it), it.word?.part_of_totals(self.key)?.to_vec()));
         let mut theirs = Vec::from_iter(self.words().iter().filter_map(part));
