@@ -46,6 +46,9 @@ The model has the machine's author, so it shows slips and not misreadings. It ha
 - That a site which has returned could stay in the total that a later last word is compared with. Its return then looked like a fall of the others, and ended another site's word.
 - That a last word could take its site's latest gaps. It needs those of the sums that it was made of.
 - That sums are always a better word than a floor. A site that came back with an empty window replaced its floor by zeros, and a healthy customer paged.
+- That a new incident could be judged without every site that had lacked something. After a rolling restart that was all of them, or the rest were across by themselves, and a return replaced its own page.
+- That the last cut says what the others had as a site left. For a key that floors prove, it may be the cut of the opening.
+- That a site's absence has one start. One that leaves with a hole has two, and by the first its part seemed to have gone from the sites at hand.
 - That rule 2 would keep [two short failures](bugs/maintenance-restarts-a-wait.md) from joining into one `for`. It does not, and that is now a bias.
 
 ## What was not tried

@@ -226,11 +226,14 @@ impl LastWords {
         let dropped = self.by_site.extract_if(.., |site, (word, _)| !keep(*site, word));
         let dropped = Vec::from_iter(dropped);
         for (kept, kept_since) in self.by_site.values_mut().filter(|(kept, _)| !kept.totals.is_empty()) {
-            // One that was unseen as this one left shows nothing of how a total has fallen since.
+            // One that was unseen as this one left shows nothing of how a total has fallen since. A negative part stays in
+            // the total, or its return would look like a fall.
             let was_unseen = kept.totals_tick.min(*kept_since)..=*kept_since;
             for (_, (other, _)) in dropped.iter().filter(|(_, (_, since))| was_unseen.contains(since)) {
                 let less = |(key, total): (KeyId, &[i128])| {
-                    (key, other.part_of_totals(key).map_or(total.to_vec(), |part| difference(total, part)))
+                    let is_negative = |part| rule.condition.estimate(part).is_some_and(|it| it < 0.0);
+                    let part = other.part_of_totals(key).filter(|part| !is_negative(part));
+                    (key, part.map_or(total.to_vec(), |part| difference(total, part)))
                 };
                 kept.totals = kept.totals.iter().map(less).collect();
             }

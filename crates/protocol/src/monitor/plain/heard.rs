@@ -14,8 +14,10 @@ use crate::{SiteId, Tick};
 #[derive(Clone, Debug)]
 struct Newest {
     part: Part,
-    /// The total of all sites' newest sums when it came.
+    /// The total of all sites' newest sums when it came, or when the newer sums of a site that has since left did.
     total: Vec<i128>,
+    /// See [`LastWord::totals_tick`].
+    totals_tick: Tick,
     /// Its largest part at the times when other sites have lately left.
     earlier: Option<Part>,
 }
@@ -31,7 +33,7 @@ impl Newest {
             totals: is_low.then_some((KEY_ID, &self.total)).into_iter().collect(),
             all_sites: [(KEY_ID, &self.total)].into_iter().collect(),
             earlier: self.earlier.iter().map(|it| (KEY_ID, &it.sample.sums)).collect(),
-            totals_tick: sample.tick + 1,
+            totals_tick: self.totals_tick,
             ..LastWord::default()
         }
     }
@@ -83,7 +85,8 @@ impl Heard {
         let earlier = earlier.filter(|it| part.sample.tick < it.sample.tick + self.unseen_for_ticks);
         self.remove(site, is_outlived);
         self.total = add_up(self.total.len(), [&self.total[..], &part.sample.sums]);
-        self.by_site.insert(site, Newest { part: part.clone(), total: self.total.clone(), earlier });
+        let (total, totals_tick) = (self.total.clone(), part.sample.tick + 1);
+        self.by_site.insert(site, Newest { part: part.clone(), total, totals_tick, earlier });
     }
 
     /// The parts of a cut come one by one, so only now is the total known that each was a part of.
@@ -104,6 +107,10 @@ impl Heard {
         for other in self.by_site.values_mut().take_while(|_| is_last_word && self.is_low) {
             if other.earlier.as_ref().is_none_or(|it| it.sample.sums <= other.part.sample.sums) {
                 other.earlier = Some(other.part.clone());
+            }
+            // An older total has another part of this site than its last word, so that could not be taken out again.
+            if other.totals_tick < newest.totals_tick {
+                (other.total, other.totals_tick) = (newest.total.clone(), newest.totals_tick);
             }
         }
     }
