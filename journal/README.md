@@ -104,6 +104,7 @@ Older entries use the names that the code had then:
 | [the last wrong answers](last-wrong-answers.md) | The rare causes that were left after that |
 | [the edges](edges.md) | Seeds with string keys, tiny bounds and edits, and how many it takes to find each known fault |
 | [network model](network-model.md) | TCP packet by packet, and how close it comes to real machines |
+| [heavy loss](heavy-loss.md) | Why a fleet that loses 30% of its packets is judged by its rate of findings |
 | [blind rules](blind-rules.md) | Learning that no site has a key, without a message from the quiet ones |
 | [model check](model-check.md) | Every order of a few faults, on the shipped code |
 | [planted bugs](planted-bugs.md) | Showing that the tests can fail, and the bug that only a lucky seed had caught |

@@ -13,12 +13,17 @@ fn options(protocols: &[Protocol]) -> Options {
 }
 
 fn play(scenario: &str, options: &Options) -> Outcome {
+    play_for(3, scenario, options)
+}
+
+/// The story begins after a minute, in which the window fills.
+fn play_for(story_minutes: u64, scenario: &str, options: &Options) -> Outcome {
     let minutes = |minutes: u64| Some(Duration::from_secs(60 * minutes));
     let size = scenario::Options {
         seed: 1,
         sites: Some(40),
         window: minutes(1),
-        duration: minutes(3),
+        duration: minutes(story_minutes),
         ..Default::default()
     };
     replay(&mut Story::new(Scenario::load(scenario).unwrap().plan(&size).unwrap()), options, |_| {}).unwrap()
@@ -69,14 +74,24 @@ fn the_checker_catches_each_kind_of_wrong_answer() {
     caught(|changes| changes.truncate(1), "UncertainPastLease");
 }
 
+/// A leader lasts a second or two at this loss, and about one in seven stores a finding. So a minute can pass without one,
+/// and it is their rate that is judged. See journal/heavy-loss.md.
 #[test]
 fn a_fleet_outlives_the_links_that_heavy_loss_ends_and_its_lateness_is_counted() {
-    let options = Options { coordinators: 3, ..Options::default() }.losing("30%".parse().unwrap());
-    let report = &play("waves", &options).reports[0];
-    let late_in_the_story = report.changes.iter().filter(|it| it.at_ms > 200_000 && it.cut_tick.is_some());
-    assert!(late_in_the_story.map(|change| change.left_out.len()).min().unwrap() < 20);
-    assert!(!report.late_under_loss.is_empty());
-    assert!(report.broken_promises.iter().all(|why| !why.contains("Cut")), "{:?}", report.broken_promises);
+    let late_findings = [1, 2, 3, 4, 5, 6].map(|seed| {
+        let options = Options { coordinators: 3, seed, ..Options::default() }.losing("30%".parse().unwrap());
+        let report = &play_for(6, "waves", &options).reports[0];
+        let of_most_sites =
+            report.changes.iter().filter(|it| it.cut_tick.is_some() && it.left_out.len() < 20);
+        let times_ms = Vec::from_iter(of_most_sites.map(|change| change.at_ms));
+        assert!(times_ms.last() > Some(&300_000), "seed {seed} has findings only at {times_ms:?}");
+        assert!(!report.late_under_loss.is_empty(), "seed {seed}");
+        let broken = &report.broken_promises;
+        assert!(broken.iter().all(|why| !why.contains("Cut")), "seed {seed}: {broken:?}");
+        times_ms.iter().filter(|at_ms| **at_ms > 200_000).count()
+    });
+    let one_in_20_s = late_findings.len() * (420 - 200) / 20;
+    assert!(late_findings.iter().sum::<usize>() >= one_in_20_s, "{late_findings:?}");
 }
 
 #[test]
