@@ -66,12 +66,24 @@ With those, the 200 passed, and 48 of 3,000 fresh seeds failed:
 | A link had moved on twice, and the compressed file beside its last target passed for a declared rotation | That is only searched |
 | A rotated file was found with unread lines, and was deleted before its turn | The state notes that it has some |
 
-Four of those seeds still failed. Three were the test's own fault, as it renamed the files of `rotatelogs -n`. Of 3,000 more, two fail. These three have not been traced, and `SEEDS=N..N+1` runs each:
+Four of those seeds still failed. Three were the test's own fault, as it renamed the files of `rotatelogs -n`. Of 3,000 more, two failed. `SEEDS=N..N+1` runs one seed.
 
-| Seed | |
-|--:|---|
-| 1630, 4912 | A day's file is left out, or read twice, when `--rotated` matches the very files that the pattern does, a hard link to the newest matches the pattern too, and each is compressed at once |
-| 3375 | A log was empty at a stop, and was rotated and deleted before `tail` looked again. Its lines are lost with no hole |
+| Seed | Cause | Cure |
+|--:|---|---|
+| 3375 | The server had not reopened its log at a stop. It wrote on to the rotated file, which was then deleted. Only the log itself was thought to gain lines | A bias: a rotated file that is gone is a loss, unless a later file had been seen with lines |
+| 1630 | An archive was seen with one byte, which was taken for text. When that changed, it passed for an edited log, so the next day's file, which had no times, was skipped as its copy | A file with an archive's name is not taken up until it is long enough to show its compressor |
+| 4912 | An archive was seen empty while the log was missing, and was taken for an empty log. Its text then counted as new | The same |
+
+Our guesses had been wrong. The empty log of 3375 lost nothing, and the other two need neither a pattern nor a hard link.
+
+The first cure for 3375 reported every such file that was gone. The other seeded test, which deletes nothing, then found false losses at its seeds 13 and 56: a file that is empty, or has only a banner, is not known in its archive.
+So for a file of under 1 KiB, a rotation from before its successor is proof that it was not deleted. With these cures, the seeds 0 to 5,199 pass, and so do 10,000 to 12,999.
+
+Two faults remain, and both show without these cures too:
+
+- **A plain copy that is seen empty while the log is missing counts twice.** Rename `log` to `log.tmp`, make an empty `log.1`, let `tail` look, and fill `log.1`, as `renamecopy` does if the server has made no new log yet.
+  It is the twin of 4912, with no name to tell it by. No seed draws it. A cure would have to remember that the file was never seen as the log, and judge it again as it grows.
+- **A file with only a banner can give a false loss.** The ignored test `nor_does_any_of_three_thousand_more` fails so at its seeds 813, 1231, 1538, 1611, 2269 and 2459. In each, a file of 2 bytes is found nowhere, though nothing was deleted.
 
 ## Padded columns
 

@@ -10,6 +10,7 @@ use std::{fs, io, iter, thread};
 use glob::Pattern;
 use safezone_net::files;
 
+use super::archive::MAGIC_BYTES;
 use super::source::{HEAD_BYTES, Source};
 
 /// A directory whose rotations are renamed during each listing is listed so many times, with this pause between.
@@ -42,6 +43,8 @@ pub struct Rotation {
     pub path: PathBuf,
     pub source: Source,
     pub head: Vec<u8>,
+    /// Its length before the head was read.
+    pub file_bytes: u64,
     pub modified: SystemTime,
     /// The earliest time at which it is known to have been there.
     pub made: SystemTime,
@@ -50,6 +53,12 @@ pub struct Rotation {
 }
 
 impl Rotation {
+    /// Whether it is named as an archive, and is still too short to show its compressor. Its bytes are then no text.
+    pub fn is_begun_archive(&self) -> bool {
+        let path = self.path.to_string_lossy();
+        uncompressed(&path) != path && self.file_bytes < MAGIC_BYTES
+    }
+
     /// Whether it is plain text, and its head is all of it.
     pub fn is_short(&self) -> bool {
         (self.head.len() as u64) < HEAD_BYTES && self.source.is_compressed().is_ok_and(|is_so| !is_so)
@@ -173,8 +182,9 @@ pub fn open<'a>(paths: impl Iterator<Item = &'a PathBuf>, since: SystemTime) -> 
         // One file may be listed under two paths.
         let Some(source) = source.filter(|it| listed.insert(it.identity)) else { continue };
         let (head, made) = (source.head()?, source.made()?);
-        let order = (source.is_compressed()?, Reverse(metadata.len()));
-        found.push((order, Rotation { path: path.clone(), source, head, modified, made, is_declared: true }));
+        let (path, file_bytes) = (path.clone(), metadata.len());
+        let order = (source.is_compressed()?, Reverse(file_bytes));
+        found.push((order, Rotation { path, source, head, file_bytes, modified, made, is_declared: true }));
     }
     found.sort_by_key(|(order, _)| *order);
     Ok(found.into_iter().map(|(_, rotation)| rotation).collect())

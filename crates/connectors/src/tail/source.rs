@@ -22,7 +22,7 @@ pub const HEAD_BYTES: u64 = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Identity {
     inode: u64,
-    born: Option<SystemTime>,
+    pub born: Option<SystemTime>,
 }
 
 impl Identity {

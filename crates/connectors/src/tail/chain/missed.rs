@@ -26,7 +26,7 @@ impl Chain {
         let mut missed = Vec::new();
         let (older, newer): (Vec<_>, Vec<_>) =
             listing.rotations.into_iter().partition(|it| self.place.was_there(it));
-        for mut rotation in newer.into_iter().filter(|it| it.is_declared) {
+        for mut rotation in newer.into_iter().filter(|it| it.is_declared && !it.is_begun_archive()) {
             if self.is_followed(&rotation.source) || is_anothers(&rotation.path, &rotation.source, false) {
                 continue;
             }

@@ -10,6 +10,7 @@ mod place;
 mod search;
 
 use std::cmp::Reverse;
+use std::ops::RangeBounds;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -143,10 +144,12 @@ impl Chain {
         listing.rotations.iter_mut().filter(was_log).for_each(|it| it.made = it.modified);
         let loss = if self.is_unwatched() || self.is_behind() { Loss::Lines } else { Loss::Moment };
         let has_lost_a_file = self.has_lost_a_file(&listing)?;
+        // A server may write on to a rotated file until a later one has been seen to have lines.
+        let last_written = self.links.iter().rposition(|link| !link.cursor.is_blank()).unwrap_or(0);
         self.find_own_files(&mut listing)?;
         self.find_copies(&mut listing)?;
         let doubt = self.doubt_after_log(&listing)?;
-        let has_lost_lines = self.has_lost_lines(&listing);
+        let has_lost_lines = self.has_lost_lines(&listing) || self.has_lost_a_rotation(last_written)?;
         let live = listing.live.take().filter(|live| !self.is_followed(live));
         let live = live.map(|live| self.link_for_new_log(live, doubt, &listing.live_head)).transpose()?;
         let is_edited = self.place.recent.is_repeated_at_start_of(&listing.live_head, &self.format);
@@ -187,6 +190,29 @@ impl Chain {
             || self.links.iter().any(|link| is_gone(link) && link.cursor.is_behind)
     }
 
+    /// Whether a rotated file is gone that the server may not have left, as any from the link `last_written` on. A short
+    /// one may not be known in its archive, but has not been deleted while a file from before its successor is there.
+    fn has_lost_a_rotation(&self, last_written: usize) -> io::Result<bool> {
+        for (Link { cursor, source, .. }, next) in
+            self.links.iter().zip(self.links.iter().skip(1)).skip(last_written)
+        {
+            let left = next.cursor.identity.born.unwrap_or(self.place.looked);
+            if source.is_none()
+                && !cursor.is_in_copy
+                && (cursor.is_telling() || !self.has_rotation_from(..left)?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether some rotation was last modified at one of these times.
+    fn has_rotation_from(&self, times: impl RangeBounds<SystemTime>) -> io::Result<bool> {
+        let modified = |path| fs::metadata(path).and_then(|it| it.modified());
+        Ok(self.names()?.into_keys().flat_map(modified).any(|it| times.contains(&it)))
+    }
+
     /// Whether a log that was last seen empty may have been rotated since, to a file that is lost or is not among its rotations.
     /// New lines in it prove nothing. An older rotation does, since it shows where they go, and is deleted first.
     fn has_lost_a_file(&self, listing: &Listing) -> io::Result<bool> {
@@ -207,11 +233,8 @@ impl Chain {
         } else if !self.is_unwatched() || declared.any(|it| it.source.identity == cursor.identity) {
             return Ok(false);
         }
-        let is_older = |path: &PathBuf| {
-            fs::metadata(path).and_then(|it| it.modified()).is_ok_and(|it| it <= self.place.looked)
-        };
         let may_be_rotated = is_found || !listing.live_head.is_empty();
-        Ok(may_be_rotated && !self.names()?.keys().any(is_older))
+        Ok(may_be_rotated && !self.has_rotation_from(..=self.place.looked)?)
     }
 
     /// As if the process had been stopped for a while.

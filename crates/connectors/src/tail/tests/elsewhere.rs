@@ -265,3 +265,67 @@ fn an_empty_log_that_was_emptied_again_while_it_was_watched_is_no_loss_after_a_r
     bench.drain(&mut follower);
     assert!(!follower.has_lost());
 }
+
+/// A server writes to the rotated file until it reopens the log, and only a line in the log shows that it has.
+#[test]
+fn a_rotation_that_is_deleted_during_a_stop_is_a_loss_unless_the_server_had_been_seen_to_leave_it() {
+    for (old, new) in [("a\n", ""), ("", ""), ("a\n", "b\n"), ("", "b\n")] {
+        let (mut bench, mut follower) = Bench::having_sent(old);
+        bench.rename("log", "log.1");
+        bench.write("log", new);
+        bench.drain(&mut follower);
+        assert!(!follower.has_lost());
+        bench.write(if new.is_empty() { "log.1" } else { "log" }, "c\n");
+        bench.write("log", "d\n");
+        bench.rename("log", "log.2");
+        bench.write("log", "");
+        fs::remove_file(bench.path("log.1")).unwrap();
+        let mut follower = bench.start();
+        assert_eq!(bench.drain(&mut follower).contains('c'), !new.is_empty());
+        assert_eq!(follower.has_lost(), new.is_empty(), "{old:?} and {new:?}");
+    }
+}
+
+#[test]
+fn an_archive_that_is_seen_empty_while_the_log_is_missing_is_not_sent_once_it_is_written() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100));
+    bench.rename("log", "log.1");
+    bench.write("log.1.gz", "");
+    bench.drain(&mut follower);
+    bench.compress("log.1", "log.1.gz");
+    bench.write("log", numbered(100..200));
+    bench.assert_counts(&mut follower, 0..200);
+}
+
+#[test]
+fn an_archive_that_is_seen_with_one_byte_makes_no_later_rotation_pass_for_an_edited_copy() {
+    let (mut bench, mut follower) = Bench::having_sent("a\n");
+    let packed = super::gzip("a\n");
+    bench.rename("log", "log.1");
+    bench.write("log", "");
+    bench.write("log.1.gz", &packed[..1]);
+    bench.drain(&mut follower);
+    bench.write("log.1.gz", &packed[1..]);
+    for (line, name) in [("b\n", "log.2"), ("c\n", "log.3")] {
+        bench.write("log", line);
+        bench.rename("log", name);
+    }
+    bench.write("log", "d\n");
+    let mut follower = bench.start();
+    assert_eq!((&*bench.drain(&mut follower), follower.has_lost()), ("a b c d", false));
+}
+
+#[test]
+fn a_rotation_that_is_only_compressed_during_a_stop_is_no_loss_although_the_log_is_still_empty() {
+    for (old, expected) in [("a\n", "a b"), ("", "b")] {
+        let (mut bench, mut follower) = Bench::having_sent(old);
+        bench.rename("log", "log.1");
+        bench.write("log", "");
+        bench.drain(&mut follower);
+        bench.write_old("log.2");
+        bench.write("log.1", "b\n");
+        bench.compress("log.1", "log.1.gz");
+        let mut follower = bench.start();
+        assert_eq!((&*bench.drain(&mut follower), follower.has_lost()), (expected, false));
+    }
+}
