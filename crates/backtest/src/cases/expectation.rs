@@ -54,12 +54,9 @@ impl Expectation {
         blindness: &Blindness,
     ) -> anyhow::Result<Option<String>> {
         let now = tick(&self.at)?;
-        let state = |group: &GroupValues, history: &History| {
-            history.state_at(now, |tick| blindness.no_keys(Some(group), tick).is_some())
-        };
         let found = if rule.is_grouped() && self.group.is_none() {
             ensure!(self.value.is_none(), "`{}` has a value for each group: add `group`", rule.name);
-            Found::of_all_groups(alerts.iter().map(|(group, history)| (group, state(group, history))))
+            Found::of_all_groups(alerts.iter().map(|(group, history)| (group, history.state_at(now))))
                 .unless_blind(blindness.no_keys(None, now))
         } else {
             // A misspelt group would be SAFE whatever the rule did.
@@ -67,7 +64,7 @@ impl Expectation {
             let history = alerts.get(&group);
             let history =
                 history.with_context(|| format!("no input counts for {group:?} in `{}`", rule.name))?;
-            Found::of_alert(rule, state(&group, history)).unless_blind(blindness.no_keys(Some(&group), now))
+            Found::of_alert(rule, history.state_at(now)).unless_blind(blindness.no_keys(Some(&group), now))
         };
         let found = blindness.no_sites().map_or(found, Found::uncertain);
         let value_is_right = self.value.is_none_or(|expected| {

@@ -48,13 +48,11 @@ impl<'a> History<'a> {
         Self { rule, totals: inputs }
     }
 
-    /// No incident ends at a tick at which the rule `is_blind`, unless only records can have brought its value back.
-    pub fn state_at(&self, now: u64, is_blind: impl Fn(u64) -> bool) -> State {
+    /// As in a fleet, a status goes by the records that count. Only a page waits for those that a rule cannot see.
+    pub fn state_at(&self, now: u64) -> State {
         let (rule, recovery) = (&self.rule, self.rule.recovery());
         let changes: Vec<u64> = self.changes().into_iter().take_while(|tick| *tick <= now).collect();
-        let (mut state, mut is_held) = (State::default(), false);
-        let may_be_held =
-            !matches!(rule.condition.judge(&vec![0; rule.condition.dims()]), Finding::Across(_));
+        let mut state = State::default();
         for (index, &first) in changes.iter().enumerate() {
             // The sums stay the same from `first` to `last`.
             let last = changes.get(index + 1).map_or(now, |next| next - 1);
@@ -72,17 +70,9 @@ impl<'a> History<'a> {
             };
             state.waiting_since =
                 (across != state.firing && !is_unknown).then(|| state.waiting_since.unwrap_or(first));
-            let due =
-                state.waiting_since.map(|since| since + wait_ms.div_ceil(TICK_MS)).filter(|due| *due <= last);
-            is_held =
-                state.firing && may_be_held && due.is_some_and(|due| (due.max(first)..=last).all(&is_blind));
-            if due.is_some() && !is_held {
+            if state.waiting_since.is_some_and(|since| since + wait_ms.div_ceil(TICK_MS) <= last) {
                 (state.firing, state.waiting_since) = (across, None);
             }
-        }
-        // An incident that is held shows as UNCERTAIN, as all else does that is blind and does not fire.
-        if is_held {
-            (state.firing, state.waiting_since) = (false, None);
         }
         state.is_out_of_domain =
             state.finding.is_some() && rule.condition.may_hide_a_crossing(&self.sums_at(now));

@@ -155,13 +155,17 @@ fn a_rule_is_safe_once_a_field_that_only_errors_have_has_ended() {
     assert_eq!(failures(input, expect).unwrap(), [""; 0]);
 }
 
+/// A status goes by the records that count, and only a page waits for the others. See the story
+/// `a_key_whose_records_have_left_a_blind_rules_window_is_safe_between_its_limits_and_keeps_its_page`.
 #[test]
-fn a_key_does_not_recover_while_its_rule_is_blind() {
-    for (times, during, after) in [(10, "UNCERTAIN", "FIRING"), (0, "SAFE", "SAFE")] {
+fn a_key_recovers_while_its_rule_is_blind_once_its_records_have_left_the_window() {
+    for (times, back_at, during, after) in
+        [(10, 30, "UNCERTAIN", "SAFE"), (0, 30, "SAFE", "SAFE"), (10, 8, "FIRING", "FIRING")]
+    {
         let input = format!(
             "{{ every = '1s', until = '5s', times = 10, record = {{ customer = 'a', x = 100 }} }},
-            {{ at = '5s', every = '1s', until = '30s', times = {times}, record.x = 100 }},
-            {{ at = '30s', every = '1s', until = '1m', times = 10, record = {{ customer = 'a', x = 30 }} }}"
+            {{ at = '5s', every = '1s', until = '{back_at}s', times = {times}, record.x = 100 }},
+            {{ at = '{back_at}s', every = '1s', until = '1m', times = 10, record = {{ customer = 'a', x = 30 }} }}"
         );
         let expect = format!(
             "{{ at = '25s', rule = 'sticky', status = '{during}' }}, {{ at = '55s', rule = 'sticky', status = '{after}' }},

@@ -2,6 +2,7 @@
 
 use safezone_protocol::{Caveat, Gap, Gaps, NoKeys, Reason, SiteId, Status, Tick};
 
+use crate::incidents::told;
 use crate::stage::{CALM, SKEWED, Stage, config};
 
 const OPTIONS: [&str; 3] = ["", "for = '10s'", "keep_firing_for = '1s'"];
@@ -97,6 +98,32 @@ fn one_sites_rename_keeps_a_rule_blind_through_a_takeover_an_edit_and_a_restart_
             }
         }
     }
+}
+
+/// `safezone rules test` gives the same statuses.
+#[test]
+fn a_key_whose_records_have_left_a_blind_rules_window_is_safe_between_its_limits_and_keeps_its_page() {
+    let mut stage =
+        Stage::keyed(1, "value = 'mean(status >= 500)'\nwindow = '15s'\nabove = 0.5\nrecover_at = 0.2");
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    stage.set(0, "acme", [100, 100]);
+    stage.run_to(30.0);
+    assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+    stage.gaps[0] = absent_from(30.0);
+    stage.run_to(45.0);
+    stage.set(0, "acme", [0, 0]);
+    stage.run_to(52.0);
+    assert_eq!(stage.answer_for("acme"), Some("UNCERTAIN"));
+    let close = |gap: &Gap| Gap { through: Stage::tick_ending(52.0), is_growing: false, ..gap.clone() };
+    stage.gaps[0] = stage.gaps[0].iter().map(close).collect();
+    stage.set(0, "acme", [100, 30]);
+    stage.run_to(67.0);
+    stage.gaps[0] = Gaps::default();
+    stage.run_to(90.0);
+    assert_eq!((stage.answer_for("acme"), told(&stage)), (Some("SAFE"), vec!["firing"]));
+    stage.set(0, "acme", [100, 10]);
+    stage.run(5_000);
+    assert_eq!(told(&stage), ["firing", "resolved"]);
 }
 
 #[test]
