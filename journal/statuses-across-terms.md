@@ -32,7 +32,8 @@ Standbys could also judge as they go, which would spare the new leader the look 
 ## What each gains by itself
 
 - **The handover.** In `takeovers.rs` a new leader needs seconds for its first round. At six phases of a slow rule's rounds, no answer is now missing for over 0.2 s after the old lease, and at least 0.9 s of answers are inherited.
-- **Stored cuts.** `the_statements_that_a_new_leader_decodes_do_not_grow_with_the_keys_that_fire` counts no more statements with 6,000 keys firing than with 1,500, or at most 100, and no key is stored again.
+- **Stored cuts.** `the_statements_that_a_new_leader_decodes_do_not_grow_with_the_keys_that_fire` has three sites. With 6,000 keys firing, the new leader decodes 3 statements under the 3 s deadline, against 36,054 without stored cuts, and 2,051 under a long `for`, against 18,530. The counts are the same with 1,500 keys.
+  The test's first form passed without the change: its sums stood still, so its keys stayed pushed and a cut cost nothing. A planted bug showed that.
 
 ## On real processes
 
@@ -49,4 +50,5 @@ So at this size the old leader serves through its starvation, and the runs show 
 ## Checks
 
 The model check has a new leader whose first round never comes. `scripts/planted-bugs.toml` has a bug for each condition of the handover.
+The model finds the bug `a-silence-is-inherited` with eight slots, and not with the five that its check has. With eight and no bug it had not ended after 200 s on busy cores, so a story catches that bug instead.
 With the handover alone, 600 fresh seeds of the simulator and 600 with `--successions` had no wrong answer. One was late, 7500446, and is as late at `b222729a`. With stored cuts too, 300 and 400 had none wrong or late.

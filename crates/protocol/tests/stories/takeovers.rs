@@ -254,6 +254,13 @@ fn the_statements_that_a_new_leader_decodes_do_not_grow_with_the_keys_that_fire(
     {
         let statements = [1_500, 6_000].map(|keys| {
             let mut stage = with_firing_keys(options, keys, lacks_a_site);
+            // Keys whose sums never change stay pushed, and a cut of those takes no statement.
+            for beat in 0..36 {
+                for (site, nth) in (0..3).flat_map(|site| (0..keys).map(move |nth| (site, nth))) {
+                    stage.set(site, &format!("c{nth}"), [100_000 + 3 * beat, 90_000 + beat]);
+                }
+                stage.run(1_500);
+            }
             let (before, statements) = (stage.changes.len(), statements_of_a_takeover(&mut stage));
             assert!(stage.changes[before..].iter().all(|change| change.group.is_empty()));
             let across = stage.read(|leased| Some(leased.rules().next()?.groups_across().len()));
