@@ -327,13 +327,23 @@ fn make_fractions(samples: &mut Samples) {
     }
 }
 
+/// Makes some series of the plain counters NaN throughout one of the windows that are judged.
+fn spoil(random: &mut StdRng, samples: &mut Samples) {
+    for (_, values) in samples.iter_mut().filter(|(series, _)| series.starts_with(['r', 'e'])) {
+        if random.random_ratio(1, 6) {
+            let readings = if random.random() { 7..16 } else { 16..READINGS };
+            values[readings].fill(Some(f64::NAN));
+        }
+    }
+}
+
 #[test]
 fn drawn_alerts_give_the_verdict_of_promtool() {
     compare_with_promtool(false);
 }
 
 #[test]
-fn drawn_alerts_on_a_counter_of_fractions_give_the_verdict_of_promtool() {
+fn drawn_alerts_on_counters_with_fractions_and_nan_give_the_verdict_of_promtool() {
     compare_with_promtool(true);
 }
 
@@ -355,6 +365,10 @@ fn compare_with_promtool(has_fractions: bool) {
         let mut samples = draw_samples(random, &spelled_out);
         if has_fractions {
             make_fractions(&mut samples);
+            // A sum of recording rules leaves out one with no value, and `!=` holds of NaN in PromQL.
+            if parts.is_empty() && !marked.contains("!= 0") {
+                spoil(random, &mut samples);
+            }
         }
         let unmarked = |text: &str| text.replace(['«', '»'], "");
         let groups = |recorded| firing(&rule_file(&unmarked(&marked), &parts, recorded), kept, &samples);
