@@ -142,11 +142,13 @@ impl Inspector {
         let mut of_sites: Vec<(SiteId, Kind, String)> = Vec::new();
         let absent_sites = health.sites.iter().filter(|view| !view.present).map(|view| view.site).collect();
         let mut troubles = Troubles { absent_sites, ..Troubles::default() };
-        let rules: HashMap<_, _> = stored.rules.set.rules().iter().map(|rule| (&rule.name, rule)).collect();
+        let paging = stored.rules.set.rules().iter().filter(|rule| !rule.is_shadow);
+        let rules: HashMap<_, _> = paging.map(|rule| (&rule.name, rule)).collect();
         let new_until_ms = self.date_rules(now_ms, stored.rules.set.rules());
         let behind = stored.lineage.lost.map(|(site, _)| Reason::StoreBehind(site));
         if let Some(reason) = behind.as_ref().filter(|_| rules.is_empty()) {
-            let evidence = Evidence::in_words(format!("No rule is running: {}", explain(reason, &[])));
+            let evidence =
+                Evidence::in_words(format!("No rule that pages is running: {}", explain(reason, &[])));
             let alert = Alert::new(Kind::Uncertain, labels::of_kind(Kind::Uncertain), now_ms, evidence);
             troubles.add(Trouble::seen(alert, 0));
         }

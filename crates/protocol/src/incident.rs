@@ -19,6 +19,10 @@ pub struct Incident {
     /// The value in the change that opened it. It gets this together with its id.
     #[serde(default)]
     pub value: Option<f64>,
+    /// Whether its rule has been a shadow rule ever since it opened, so that it has no page. A replica may read a change
+    /// long after the rule was edited, and so cannot go by the rule.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_shadow: bool,
 }
 
 /// A value is never NaN.
@@ -40,7 +44,8 @@ pub enum Phase {
 impl Incident {
     /// One that opens on the cut at `tick`.
     pub fn opening_at(tick: Tick) -> Self {
-        Self { id: Epoch::default(), started_at_unix_ms: tick.end_ms(), phase: Phase::Open, value: None }
+        let (id, started_at_unix_ms) = (Epoch::default(), tick.end_ms());
+        Self { id, started_at_unix_ms, phase: Phase::Open, value: None, is_shadow: false }
     }
 
     /// Whether it has its id. It gets that as its first change is sent to the store, so it has one in every stored change.

@@ -149,6 +149,7 @@ fn rule_settings(rule: &Rule) -> Settings {
         ("uncertain_for", delay(rule.uncertain_for_ms)),
         ("unseen_for", (rule.unseen_for_ms != DEFAULT_UNSEEN_FOR_MS).then(|| in_words(rule.unseen_for_ms))),
         ("resolve_on_partial", (!rule.resolve_on_partial).then(|| "false".to_owned())),
+        ("shadow", rule.is_shadow.then(|| "true".to_owned())),
     ];
     let labels = rule.labels.iter().map(|(name, value)| (format!("labels.{name}"), value.clone()));
     let annotations =

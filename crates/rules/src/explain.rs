@@ -108,7 +108,7 @@ fn fires(rule: &Rule) -> String {
     if rule.windows.iter().all(|window| window.ticks == rule.window_ticks) {
         text += &format!(" over {}", in_words(rule.window_ticks * TICK_MS));
     }
-    text + &wait(rule.for_ms)
+    text + &wait(rule.for_ms) + if rule.is_shadow { "; as a shadow rule, it pages nobody" } else { "" }
 }
 
 fn recovers(rule: &Rule) -> Option<String> {

@@ -66,8 +66,13 @@ fn commit(keys: &[u64], after: Epoch, phase: Phase) -> Commit {
             sums: vec![requests.into(), errors.into()],
             ..Decision::default()
         };
-        let incident =
-            Some(Incident { id: Epoch(Epoch::start_of(TERM).0 + key), started_at_unix_ms: 1, phase, value });
+        let incident = Some(Incident {
+            id: Epoch(Epoch::start_of(TERM).0 + key),
+            started_at_unix_ms: 1,
+            phase,
+            value,
+            is_shadow: false,
+        });
         let change = Change {
             epoch: Epoch(epoch),
             rule: "customer-errors".into(),

@@ -74,6 +74,7 @@ pub(crate) fn incident(
         started_at_unix_ms: incident.started_at_unix_ms,
         ended_at_unix_ms,
         waiting_for: names(holders, fleet),
+        shadow: incident.is_shadow,
     }
 }
 

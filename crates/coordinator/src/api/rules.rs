@@ -194,6 +194,7 @@ fn describe(rule: &Rule, copy: &LocalCopy, served: Option<&ServedRule>) -> json:
         recover_at: usual.recover_at,
         for_ms: rule.for_ms,
         keep_firing_for_ms: rule.keep_firing_for_ms,
+        shadow: rule.is_shadow,
         above,
         below,
         window_ms: rule.window_ticks * TICK_MS,

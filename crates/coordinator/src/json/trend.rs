@@ -68,6 +68,9 @@ pub struct Rule {
     pub for_ms: u64,
     /// How long the value must be back before it recovers.
     pub keep_firing_for_ms: u64,
+    /// Whether it is a shadow rule, which sends no page and no ticket.
+    #[serde(default)]
+    pub shadow: bool,
     /// The length of its window.
     pub window_ms: u64,
     /// Passed on to pages.

@@ -183,7 +183,7 @@ fn take(book: &mut Book, rule: &str, finding: &Finding) -> Option<Id> {
             );
         }
     }
-    let Incident { id, started_at_unix_ms, .. } = live.filter(|_| !goes_on)?;
+    let Incident { id, started_at_unix_ms, .. } = live.filter(|it| !goes_on && !it.is_shadow)?;
     let ((weight, row), style) = (weigh(book, finding, Counts::damage), &finding.basis.style);
     let shelf = book.shelf(rule);
     let class = if shelf.worst[0].admits(started_at_unix_ms, weight) { Class::Few } else { Class::Storm };

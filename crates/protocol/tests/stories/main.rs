@@ -43,6 +43,7 @@ mod restores;
 mod room;
 mod rows;
 mod scopes;
+mod shadow;
 mod shorter_beat;
 mod slices;
 mod stage;

@@ -82,6 +82,10 @@ pub(super) struct RuleEntry {
     unseen_for: Option<Text>,
     // With `false`, an incident stays open until a cut has every site, which a large fleet may never have.
     resolve_on_partial: Option<bool>,
+    // Off by default, since the rule then pages nobody. Set it to see for some days what a new rule would page for. See
+    // journal/queries.md.
+    #[serde(default)]
+    shadow: bool,
 }
 
 /// Compiles a file's rules one after another.
@@ -195,6 +199,7 @@ impl<'a> Rules<'a> {
             uncertain_for_ms: delay_ms(&entry.uncertain_for)?,
             unseen_for_ms: entry.unseen_for.as_ref().map_or(Ok(self.unseen_for_ms), duration_ms)?,
             resolve_on_partial: entry.resolve_on_partial.unwrap_or(true),
+            is_shadow: entry.shadow,
             recipe: Arc::new(recipe),
         };
         self.check_annotations(entry, &rule)?;
@@ -314,6 +319,7 @@ fn fingerprint(rule: &Rule) -> u64 {
         rule.recover_at.map(|limit| format!(" recover_at {limit:?}")),
         (rule.for_ms > 0).then(|| format!(" for {}", rule.for_ms)),
         (rule.keep_firing_for_ms > 0).then(|| format!(" keep_firing_for {}", rule.keep_firing_for_ms)),
+        rule.is_shadow.then(|| " shadow".to_owned()),
         rule.is_grouped().then(|| format!(" by {by_names:?}")),
         rule.is_keyed().then(|| format!(" {:?}", rule.key_limits)),
         rule.sites.as_ref().map(|sites| format!(" sites {:?}", sites.test)),

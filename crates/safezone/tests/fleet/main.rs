@@ -40,6 +40,7 @@ mod rule_files;
 mod rule_language;
 mod scrape;
 mod security;
+mod shadow;
 mod shippers;
 mod shown;
 mod site;

@@ -45,6 +45,9 @@ pub struct Incident {
     pub ended_at_unix_ms: Option<u64>,
     /// The sites at fault whose data are incomplete. A held incident ends once they are back and well.
     pub waiting_for: Vec<String>,
+    /// Whether it has no page, since its rule has been a shadow rule ever since it opened. It is left out otherwise.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shadow: bool,
 }
 
 /// An incident, with what it is of.

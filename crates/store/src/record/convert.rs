@@ -195,13 +195,13 @@ fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
 }
 
 impl From<Incident> for schema::Incident {
-    fn from(Incident { id, started_at_unix_ms, phase, value }: Incident) -> Self {
+    fn from(Incident { id, started_at_unix_ms, phase, value, is_shadow }: Incident) -> Self {
         let phase = match phase {
             Phase::Open => schema::Phase::Open,
             Phase::Held => schema::Phase::Held,
             Phase::Ended => schema::Phase::Ended,
         };
-        Self { id: id.0, started_at_unix_ms, phase: phase.into(), value }
+        Self { id: id.0, started_at_unix_ms, phase: phase.into(), value, is_shadow }
     }
 }
 
@@ -217,6 +217,7 @@ impl From<schema::Incident> for Incident {
             started_at_unix_ms: stored.started_at_unix_ms,
             phase,
             value: stored.value,
+            is_shadow: stored.is_shadow,
         }
     }
 }

@@ -232,6 +232,8 @@ pub struct Incident {
     pub phase: i32,
     #[prost(double, optional, tag = "10")]
     pub value: Option<f64>,
+    #[prost(bool, tag = "110")]
+    pub is_shadow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]

@@ -19,6 +19,7 @@ fn storm(variety: Option<u64>) -> Commit {
             .chain(differs("region").then(|| ("site.region".into(), String::new())));
         let (group, value) = (Group(labels.collect()), (!differs("value")).then(|| dice("value") as f64));
         let incident = (!differs("incident")).then(|| Incident {
+            is_shadow: differs("shadow"),
             id: epoch(5, if differs("id") { dice("id") % count } else { count }),
             started_at_unix_ms: if differs("start") { dice("start") } else { 7 },
             phase: if differs("phase") { Phase::Held } else { Phase::Open },

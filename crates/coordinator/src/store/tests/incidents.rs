@@ -17,7 +17,13 @@ const ALL: IncidentQuery =
 fn reach(after: u64, customers: Range<u64>, opened: u64, phase: Phase) -> Commit {
     let mut commit = turn(5, after, customers, phase != Phase::Ended);
     for ((change, (_, state)), count) in commit.changes.iter_mut().zip(&mut commit.alerts).zip(opened + 1..) {
-        let incident = Incident { id: epoch(5, count), started_at_unix_ms: count, phase, value: Some(0.5) };
+        let incident = Incident {
+            id: epoch(5, count),
+            started_at_unix_ms: count,
+            phase,
+            value: Some(0.5),
+            is_shadow: false,
+        };
         (change.incident, change.at_unix_ms) = (Some(incident), 100);
         state.iter_mut().for_each(|state| state.incident = Some(incident));
     }

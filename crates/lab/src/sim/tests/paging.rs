@@ -51,8 +51,16 @@ fn retold(record: &Record, turns: &[(u64, Turn)]) -> Vec<String> {
             Ends => (IncidentState::Ended, Phase::Ended, Vec::new()),
         };
         let (value, ended_at_unix_ms) = (None, None);
-        status.incident =
-            Some(Incident { id, state, phase, value, started_at_unix_ms, ended_at_unix_ms, waiting_for });
+        status.incident = Some(Incident {
+            id,
+            state,
+            phase,
+            value,
+            started_at_unix_ms,
+            ended_at_unix_ms,
+            waiting_for,
+            shadow: false,
+        });
         let channel = Channel::Stream { resumed: false };
         record.sightings.push(Sighting { client: 9, channel, at_ms, status: status.clone() });
     }

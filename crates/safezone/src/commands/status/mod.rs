@@ -33,7 +33,7 @@ pub struct Args {
     // Off by default, so that the command fails only if it gets no answer. It lets a script wait until all is well,
     // which is a gain that was not measured. Turn it on in such a script. No journal entry weighs it;
     // journal/bugs/restart-passes-for-input.md is about what it checks.
-    /// Fail unless every rule that is shown is SAFE, and none of their sites has stopped or late input
+    /// Fail unless every rule that is shown is SAFE, and none of their sites has stopped or late input. A shadow rule counts only if it is named
     #[arg(long)]
     check: bool,
     /// Print JSON
@@ -90,7 +90,9 @@ async fn show(args: Args) -> anyhow::Result<()> {
         }
     }
     let is_safe = |rule: &Rule| rule.current.as_ref().is_some_and(|current| current.status == State::Safe);
-    ensure!(!args.check || running.rules.iter().all(is_safe), "not every rule is SAFE");
+    // A rule that is only being tried must not hold up an upgrade.
+    let mut checked = running.rules.iter().filter(|rule| !rule.shadow || args.rule.is_some());
+    ensure!(!args.check || checked.all(is_safe), "not every rule is SAFE");
     ensure!(
         !(args.check && lacks_input),
         "every rule is SAFE, but not all are known to be getting their records"
@@ -141,7 +143,11 @@ fn row(rule: &Rule, covered: Option<&RuleCoverage>, now_unix_ms: u64) -> [String
         of_current(&|status| format!("{:.1} s old", age_ms(status) as f64 / 1000.0)),
         of_current(&|status| status.epoch.to_string()),
         match &rule.current {
-            Some(status) => join([rule.groups.and_then(count_groups), remarks(status, now_unix_ms)]),
+            Some(status) => join([
+                rule.shadow.then(|| "shadow rule, pages nobody".into()),
+                rule.groups.and_then(count_groups),
+                remarks(status, now_unix_ms),
+            ]),
             None => "waiting for its first cut".into(),
         },
     ]
