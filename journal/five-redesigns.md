@@ -45,7 +45,6 @@ These showed on real processes at 85a93405, and none is mended.
 | A wrong SAFE | Of two clones with one name, the large and failing one dies. The small one restarts with its own state, and takes the dead one's place |
 | A wrong SAFE | A server joins with half of the traffic, and dies. Its share seems to be taken over the whole window, and so is within the tolerance |
 | A false page | A log of two days ago is unpacked beside a log that is named by the day, and counts as current |
-| A false page | An imported `rate(x) == 0` for each series fires for one that the exporter has removed |
 | Input counts twice | A log is copied to a name under `tail`'s pattern. Or `tail` or `scrape` starts on an older copy of its state, and sends time that is covered |
 | A late resolution | A held page and `source_down` outlast `sources retire` by nearly a window |
 

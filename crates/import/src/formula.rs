@@ -37,6 +37,7 @@ pub enum IfAbsent {
     /// 0, as its `or vector(0)` says.
     Zero,
     /// None, as in PromQL. This is for what a value is measured against: the past, or a comparison's second side.
+    /// It is also for an alert for each series.
     NoValue,
     /// The same for a divisor.
     NoQuotient,
@@ -134,11 +135,7 @@ impl Formula {
 
     /// Changes what some of its totals are while they have no series.
     pub fn replace_if_absent(&mut self, old: IfAbsent, new: IfAbsent) {
-        self.edit_totals(&mut |total| {
-            if total.if_absent == old {
-                total.if_absent = new;
-            }
-        });
+        self.edit_totals(&mut |total| total.replace_if_absent(old, new));
     }
 
     pub fn spell(&self, shared: &Shared) -> String {
@@ -211,6 +208,12 @@ impl Formula {
 }
 
 impl Total {
+    pub fn replace_if_absent(&mut self, old: IfAbsent, new: IfAbsent) {
+        if self.if_absent == old {
+            self.if_absent = new;
+        }
+    }
+
     /// A count of all the series of some totals, in the longest of their windows and with no offset.
     pub fn around(totals: &[&Self]) -> Option<Self> {
         let window = totals.iter().map(|total| total.window).max()?;

@@ -85,7 +85,12 @@ impl Branch {
     pub fn condition(&self) -> anyhow::Result<(Condition, bool)> {
         ensure!(self.role != Role::Buckets, BUCKETS);
         let filter = self.filter.clone().filter(|_| self.role != Role::Free);
-        Ok((filter.context("it is not compared with a limit")?, self.role == Role::Shown))
+        let mut filter = filter.context("it is not compared with a limit")?;
+        // A group that has an exporter's own labels goes whenever a pod or a route does, which is no outage.
+        if matches!(self.grouping, Grouping::Without(_)) {
+            filter.edit_totals(&mut |total| total.replace_if_absent(IfAbsent::Outage, IfAbsent::NoValue));
+        }
+        Ok((filter, self.role == Role::Shown))
     }
 
     fn value(&self) -> anyhow::Result<Value> {

@@ -18,14 +18,17 @@ fn expect_of_log(expr: &str, records: &[(Value, u32)], expected: Value) {
     assert_eq!(failures_in(&fleet, &alert(expr), records, expected), [""; 0], "{expr}");
 }
 
-fn failures_in(fleet: &Fleet, alert: &Value, records: &[(Value, u32)], mut expected: Value) -> Vec<String> {
+fn failures_in(fleet: &Fleet, alert: &Value, records: &[(Value, u32)], expected: Value) -> Vec<String> {
+    let input = |(record, times): &(Value, u32)| json!({ "every": "10s", "until": "3m", "record": weighing(record, 10 * times) });
+    failures_on(fleet, alert, &records.iter().map(input).collect(), expected)
+}
+
+fn failures_on(fleet: &Fleet, alert: &Value, input: &Value, mut expected: Value) -> Vec<String> {
     let file = json!({ "groups": [{ "name": "g", "rules": [alert] }] }).to_string();
     let import = safezone_import::prometheus(&file, fleet).unwrap();
     let text = import.text.unwrap_or_else(|| panic!("{alert}: {:?}", import.notes));
-    let input = |(record, times): &(Value, u32)| json!({ "every": "10s", "until": "3m", "record": weighing(record, 10 * times) });
     (expected["rule"], expected["at"]) = (json!("A"), json!("175s"));
-    let case =
-        json!({ "name": "a", "input": Vec::from_iter(records.iter().map(input)), "expect": [expected] });
+    let case = json!({ "name": "a", "input": input, "expect": [expected] });
     let cases = Cases::parse(&toml::to_string(&json!({ "rules": "", "test": [case] })).unwrap()).unwrap();
     cases
         .run(
@@ -134,6 +137,44 @@ fn a_series_that_stood_still_is_a_surge_against_its_past() {
 fn a_key_that_has_always_stood_still_fires() {
     let records = [(json!({ "__name__": "r", "queue": "mail" }), 0)];
     expect("sum by (queue) (rate(r[1m])) == 0", &records, json!({ "status": "FIRING" }));
+}
+
+#[test]
+fn a_series_that_stands_still_fires_and_one_that_was_removed_does_not() {
+    for (expr, field) in [
+        ("rate(r[1m]) == 0", "__series__"),
+        ("sum without (code) (rate(r[1m])) < 1", "__series__without__code"),
+    ] {
+        let series =
+            |weight| weighing(&json!({ "__name__": "r", "__names_all__": true, field: "{}" }), weight);
+        let busy = json!({ "every": "10s", "until": "1m", "record": series(50) });
+        let still = json!({ "every": "10s", "until": "3m", "record": series(0) });
+        for (input, status) in [(json!([busy, still]), "FIRING"), (json!([busy]), "SAFE")] {
+            let failures = failures_on(&Fleet::default(), &alert(expr), &input, json!({ "status": status }));
+            assert_eq!(failures, [""; 0], "{expr}");
+        }
+    }
+}
+
+#[test]
+fn a_counter_that_is_just_at_its_limit_fires_only_if_the_comparison_includes_that() {
+    // Ten a second, in the six batches of a minute.
+    for (total, limit) in [("increase", 600), ("rate", 10)] {
+        for (operator, status) in [(">=", "FIRING"), ("<=", "FIRING"), (">", "SAFE"), ("<", "SAFE")] {
+            let expr = format!("sum({total}(r[1m])) {operator} {limit}");
+            expect(&expr, &[(of("r"), 10)], json!({ "status": status }));
+        }
+    }
+    expect("sum(increase(r[1m])) >= 601", &[(of("r"), 10)], json!({ "status": "SAFE" }));
+    expect("sum(increase(r[1m])) <= 599", &[(of("r"), 10)], json!({ "status": "SAFE" }));
+    for (rate, status) in [(0, "FIRING"), (1, "SAFE")] {
+        expect("sum(rate(r[1m])) == 0", &[(of("r"), rate)], json!({ "status": status }));
+    }
+    let records = [(json!({ "__name__": "r", "a": "b" }), 5), (of("r"), 5)];
+    for (operator, status) in [(">=", "FIRING"), (">", "SAFE")] {
+        let expr = format!("sum(rate(r{{a='b'}}[1m])) / sum(rate(r[1m])) {operator} 0.5");
+        expect(&expr, &records, json!({ "status": status }));
+    }
 }
 
 #[test]
