@@ -51,6 +51,10 @@ so that [the other keys could page](bugs/lost-row-silences-every-table.md). That
 It is deleted, some 280 lines. Every crossing of such a rule is unconfirmed: a ticket, and a page as soon as the table is put back. So is one over sites that a lost edit may have changed.
 **The cost is real:** a true failure under an unchanged row pages only once somebody has mended the store, for which `SafezoneUncertain` has already asked. One site's word alone holds back no page.
 
+**The status first waited too**, which made the first promise weaker: a key whose row had never changed was UNCERTAIN. It now goes by the row that the store has, and serves, and only its page waits.
+So a key whose row had been loosened is FIRING, with no page, where b222729a said UNCERTAIN. Telling it from the others takes the deleted disputes, and with them the false pages.
+`a_store_that_has_lost_a_row_calls_no_key_safe_…` demanded that UNCERTAIN, and now demands FIRING and that the key never pages, also once the row is back.
+
 ## The history
 
 Statuses of the lost generation end with no change of their own. A client that resumes from before a restore which dropped a key's status gets 410, as it does past the history's start, and reads the statuses again.

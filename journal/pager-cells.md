@@ -48,6 +48,10 @@ A summary first resolved as soon as it had been heard. By reading, a slow receiv
 The design asks for a summary first when a plain webhook cannot take a storm in 3 s. The first version guessed 30 ms for a page until it had an answer. That gave a summary to a receiver that takes a thousand pages in a fraction of a second, whenever the storm was a leader's first work.
 It now goes by the quickest of the last four answers, and by 1 ms before the first. So a leader that has yet to page sends a slow receiver one page, and then the summary.
 
+That still paged on-call for nothing on a busy machine. Four answers of 4 ms, or a new leader's first of 25 ms, made a thousand pages look late, and a fleet test found the summary among them in 3 of 12 runs beside other load.
+The answers that it goes by must now also have taken 100 ms together, which replaced an allowance for connecting. A receiver that really stays slower than 3 ms is owed the summary, so the two fleet tests of a thousand pages,
+which cannot say how fast their machine is, now set one summary aside and demand that it resolves. That none comes needlessly is demanded by the pure tests, whose answers take known times.
+
 ## What was left as it is
 
 - **Only the leader sends.** A standby that sent an unacknowledged page could take a webhook's epoch back, which is the third promise. So [a leader whose posts alone fail](bugs/leader-whose-posts-fail-is-replaced-late.md) is still replaced after 20 s.

@@ -56,7 +56,7 @@ fn a_wait_that_an_edit_of_its_row_ends_starts_again_no_earlier_than_that() {
 }
 
 #[test]
-fn a_store_that_has_lost_rows_has_a_ticket_and_pages_by_none_until_they_are_put_back() {
+fn a_store_that_has_lost_rows_fires_by_those_that_it_has_and_pages_by_none_until_they_are_put_back() {
     for (coordinators, other_rows, restarts) in [(3, 0, 0), (1, 0, 0), (1, 0, 2), (1, 50_000, 1)] {
         let mut stage = Stage::keyed(coordinators, OWN_LIMITS);
         let others = String::from_iter((0..other_rows).map(|nth| format!("other-{nth},0.5\n")));
@@ -78,12 +78,15 @@ fn a_store_that_has_lost_rows_has_a_ticket_and_pages_by_none_until_they_are_put_
         let keys = ["added", "loosened", "removed", "same", "tightened", "unlisted"];
         keys.iter().for_each(|key| stage.set(1, key, [1_000, 200]));
         ["added", "unlisted"].iter().for_each(|key| stage.set(1, key, [1_000, 500]));
-        stage.run(13_000);
-        assert_eq!(keys.map(|key| stage.answer_for(key).unwrap()), ["UNCERTAIN"; 6]);
+        stage.run(3_000);
+        assert_eq!(keys.map(|key| stage.answer_for(key).unwrap()), ["FIRING"; 6]);
+        assert_eq!(stage.answer_for("bolt"), Some("UNCERTAIN"));
+        stage.run(10_000);
         assert!(stage.is_unconfirmed());
         stage.dead = (coordinators > 1).then_some(0);
         stage.run(10_000);
         assert_eq!(told(&stage), [""; 0]);
+        assert_eq!(keys.map(|key| stage.answer_for(key).unwrap()), ["FIRING"; 6]);
         if stage.dead.is_some() {
             continue;
         }
@@ -92,7 +95,58 @@ fn a_store_that_has_lost_rows_has_a_ticket_and_pages_by_none_until_they_are_put_
         let paged =
             stage.changes.iter().filter(|it| it.incident.is_some()).map(|it| it.group.0[0].1.as_str());
         assert_eq!(Vec::from_iter(std::collections::BTreeSet::from_iter(paged)), keys[3..]);
+        stage.run(15_000);
+        assert_eq!(keys.map(|key| stage.answer_for(key).unwrap()), [["SAFE"; 3], ["FIRING"; 3]].concat()[..]);
+        assert!(!stage.is_unconfirmed());
     }
+}
+
+/// The key is at a fifth: across the restored row, and between the lost row's limit and its `recover_at`, or under both.
+#[test]
+fn a_key_that_fired_only_by_a_restored_row_never_pages_once_the_lost_one_is_back() {
+    for options in ["", "keep_firing_for = '20s'", "for = '12s'", "recover_at = 0.05"] {
+        let mut stage = Stage::keyed(1, &format!("{OWN_LIMITS}{options}"));
+        stage.keeps_marks = true;
+        stage.run(5_000);
+        apply_rows(&mut stage, "solo,0.1");
+        stage.run(3_000);
+        let backup = stage.back_up();
+        apply_rows(&mut stage, "solo,0.9");
+        stage.run(3_000);
+        stage.set(1, "solo", [1_000, 200]);
+        stage.restore(backup);
+        stage.run(40_000);
+        assert_eq!(stage.answer_for("solo"), Some("FIRING"), "{options}");
+        apply_rows(&mut stage, "solo,0.9");
+        stage.run(60_000);
+        assert_eq!(told(&stage), [""; 0], "{options}");
+        assert!(!stage.is_unconfirmed(), "{options}");
+        stage.set(1, "solo", [1_000, 0]);
+        stage.run(45_000);
+        assert_eq!(stage.answer_for("solo"), Some("SAFE"), "{options}");
+    }
+}
+
+#[test]
+fn a_limit_that_was_tightened_while_its_site_was_down_fires_after_a_restore_and_a_restart() {
+    let mut stage = Stage::keyed(1, OWN_LIMITS);
+    stage.run(5_000);
+    apply_rows(&mut stage, "solo,0.9");
+    stage.run(3_000);
+    stage.stop(1);
+    apply_rows(&mut stage, "solo,0.1");
+    stage.run(3_000);
+    stage.restart(1);
+    stage.run(3_000);
+    let backup = stage.back_up();
+    apply_rows(&mut stage, "solo,0.1\nanother,0.9");
+    stage.run(3_000);
+    stage.restore(backup);
+    stage.restart(1);
+    stage.run(8_000);
+    stage.set(1, "solo", [1_000, 200]);
+    stage.run(3_000);
+    assert_eq!(stage.answer_for("solo"), Some("FIRING"));
 }
 
 /// Each step has the same traffic and faults under both rules.

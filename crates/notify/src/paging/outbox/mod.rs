@@ -33,11 +33,10 @@ const SLOW_MAX: usize = 7;
 /// The pause after a request that did not get through. Each rule's tries have their own, but there may be a thousand rules.
 const UNAVAILABLE_PAUSE_MS: u64 = 20;
 
-/// A storm is taken to need as long for each page as the quickest of so many answers, so that one stall makes no summary.
+/// A storm is taken to need as long for each page as the quickest of the last answers. They are at least so many, and took
+/// so long together, so that neither a stall nor a leader's first connection makes a summary.
 const ANSWERS_KEPT: usize = 4;
-
-/// What a leader's first request may spend on connecting.
-const CONNECTING_MS: u64 = 20;
+const ANSWERS_KEPT_MS: u64 = 100;
 
 /// For each rule, a note lets so many requests' worth of waiting pages leave, up to the most.
 const RESERVED_REQUESTS: usize = 500;
@@ -156,7 +155,9 @@ impl Outbox {
         let shelf = &book.shelves[rule];
         let waiting = (shelf.open_incidents(0) & &shelf.accounts[&self.receiver].unheard).len();
         let Capacity { batch, concurrency } = self.capacity;
-        let needed_ms = waiting * self.took_ms.iter().min().unwrap_or(&1) / concurrency as u64;
+        let has_answers = self.took_ms.iter().sum::<u64>() >= ANSWERS_KEPT_MS;
+        let each_ms = self.took_ms.iter().min().filter(|_| has_answers).unwrap_or(&1);
+        let needed_ms = waiting * each_ms / concurrency as u64;
         let are_late = batch == 1 && waiting >= GROUPS_MIN as u64 && needed_ms > PROMISE_MS;
         summaries::note_storm(book, unix_ms, rule, &self.receiver, waiting, are_late);
     }
@@ -188,9 +189,12 @@ impl Outbox {
         if outcome == Outcome::TimedOut {
             self.given_up.extend(events.iter().map(|(subject, event, _)| (*subject, *event)));
         } else {
-            let connecting_ms = if self.took_ms.is_empty() { CONNECTING_MS } else { 0 };
-            self.took_ms.truncate(ANSWERS_KEPT - 1);
-            self.took_ms.push_front((now_ms - left_ms).saturating_sub(connecting_ms).max(1));
+            self.took_ms.push_front((now_ms - left_ms).max(1));
+            while self.took_ms.len() > ANSWERS_KEPT
+                && self.took_ms.iter().rev().skip(1).sum::<u64>() >= ANSWERS_KEPT_MS
+            {
+                self.took_ms.pop_back();
+            }
         }
         self.given_up.retain(|_| !self.open.is_empty());
         if outcome == Outcome::Taken {

@@ -78,12 +78,23 @@ fn run(seed: u64) {
     world.assert_right(&excused);
 }
 
-/// `SEEDS=A..B` runs others.
-#[test]
-fn whatever_fails_each_receiver_ends_up_holding_what_is_open_and_has_heard_of_every_incident_once() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..30".into());
+/// Plays every sixth seed, from the `part`th on, so that the parts run side by side. `SEEDS=A..B` runs others.
+fn run_part(part: usize) {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..300".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let failed = (first.parse().unwrap()..end.parse().unwrap())
-        .filter(|seed| std::panic::catch_unwind(|| run(*seed)).is_err());
+    let seeds = (first.parse().unwrap()..end.parse().unwrap()).skip(part).step_by(6);
+    let failed = seeds.filter(|seed| std::panic::catch_unwind(|| run(*seed)).is_err());
     assert_eq!(Vec::from_iter(failed), [0; 0], "these seeds fail");
+}
+
+mod whatever_fails_each_receiver_ends_up_holding_what_is_open_and_has_heard_of_every_incident_once {
+    macro_rules! parts {
+        ($($name:ident = $part:literal),*) => {$(
+            #[test]
+            fn $name() {
+                super::run_part($part);
+            }
+        )*};
+    }
+    parts!(first = 0, second = 1, third = 2, fourth = 3, fifth = 4, sixth = 5);
 }

@@ -36,6 +36,35 @@ fn a_webhook_that_can_take_a_storm_in_time_gets_no_summary() {
 }
 
 #[test]
+fn a_quick_webhook_gets_no_summary_for_a_new_leaders_first_answer_or_for_a_few_slow_ones() {
+    for (slow_ms, for_ms) in [(60, 10), (5, 80), (400, 10)] {
+        let mut world = World::new();
+        (world.step_ms, world.answer_ms) = (1, 1);
+        world.turn("keyed", 0..1000);
+        world.run(200);
+        if slow_ms == 60 {
+            world.fail_over(true);
+        }
+        world.answer_ms = slow_ms;
+        world.run(for_ms);
+        world.answer_ms = 1;
+        world.run(2500);
+        assert_eq!(world.told().len(), 1000, "with answers of {slow_ms} ms");
+    }
+}
+
+#[test]
+fn a_webhook_that_stays_a_little_too_slow_soon_gets_the_summary() {
+    let mut world = World::new();
+    (world.step_ms, world.answer_ms) = (1, 1);
+    world.turn("keyed", 0..1000);
+    world.run(100);
+    world.answer_ms = 5;
+    world.run(150);
+    assert!(world.told().contains(&"+SafezoneStorm".into()));
+}
+
+#[test]
 fn a_thousand_pages_of_a_fifth_of_a_second_are_taken_in_time_at_the_declared_concurrency() {
     let mut world = World::with(Capacity { batch: 1, concurrency: 100 }, 50_000);
     world.answer_ms = 200;
@@ -129,13 +158,14 @@ fn a_page_on_which_the_receiver_hangs_holds_up_no_other_for_long_and_is_tried_ev
 }
 
 #[test]
-fn many_pages_that_are_refused_hold_up_the_next_of_their_rule_for_under_three_seconds() {
+fn many_pages_that_are_refused_hold_up_the_next_of_their_rule_for_under_a_second() {
     let mut world = World::new();
+    (world.step_ms, world.answer_ms) = (1, 1);
     world.webhook =
-        Box::new(|alert| if alert.labels.get("key") == Some("90") { Answer::Takes } else { REFUSES });
-    world.turn("keyed", 0..91);
-    world.run(3000);
-    assert_eq!(world.told(), ["+keyed 90"]);
+        Box::new(|alert| if alert.labels.get("key") == Some("99") { Answer::Takes } else { REFUSES });
+    world.turn("keyed", 0..100);
+    world.run(1000);
+    assert_eq!(world.told(), ["+keyed 99"]);
 }
 
 #[test]

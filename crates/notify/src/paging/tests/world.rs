@@ -55,6 +55,7 @@ struct Request {
 
 pub struct World {
     pub now_ms: u64,
+    pub step_ms: u64,
     pub disk: Disk,
     /// The first one leads.
     replicas: Vec<PagingState>,
@@ -114,6 +115,7 @@ impl World {
         ) = Default::default();
         let mut world = Self {
             now_ms: 1_000_000,
+            step_ms: STEP_MS,
             disk: Disk {
                 stored: Stored::new(rules, Arc::default()),
                 changes: Vec::new(),
@@ -296,8 +298,8 @@ impl World {
     }
 
     fn step(&mut self) {
-        self.now_ms += STEP_MS;
-        let is_nth = |every_ms: u64| (self.now_ms / STEP_MS).is_multiple_of(every_ms / STEP_MS);
+        self.now_ms += self.step_ms;
+        let is_nth = |every_ms: u64| (self.now_ms / self.step_ms).is_multiple_of(every_ms / self.step_ms);
         let (is_following, is_listing) = (is_nth(250), is_nth(1000));
         for nth in 0..self.replicas.len() {
             let news = self.news(nth);

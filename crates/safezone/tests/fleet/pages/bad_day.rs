@@ -159,6 +159,22 @@ fn paged(fleet: &SmallFleet, label: &str) -> [BTreeSet<String>; 2] {
     ]
 }
 
+/// What the webhook has had, but for a storm's summary. Whether that is due depends on how fast this machine is just now,
+/// so it may have had one, which must then have resolved.
+async fn pages_beside_a_summary(fleet: &SmallFleet) -> Result<Vec<Value>> {
+    let split = async || {
+        let (summary, pages): (Vec<_>, _) =
+            fleet.received("/webhook").into_iter().partition(|page| page["alert"]["kind"] == "storm");
+        summary.last().is_none_or(|last| last["state"] == "resolved").then_some((summary, pages))
+    };
+    let (summary, pages) = wait_until("any summary has resolved", PATIENCE, split).await?;
+    assert!(
+        summary.iter().map(|page| page["id"].as_str()).collect::<BTreeSet<_>>().len() <= 2,
+        "{summary:?}"
+    );
+    Ok(pages)
+}
+
 /// Waits for `count` alerts at both receivers, of which the first must have come within the promise.
 async fn all_are_paged(fleet: &SmallFleet, label: &str, count: usize, crossed: Instant) -> Result<()> {
     let first = async || paged(fleet, label).iter().all(|paged| !paged.is_empty()).then_some(());
@@ -219,10 +235,11 @@ async fn a_thousand_groups_fire_together_and_every_one_is_paged_listed_and_strea
     fleet.send(0, one_for_each_customer(100)).await?;
     all_are_paged(&fleet, "customer", 1000, Instant::now()).await?;
 
-    let page = fleet.received("/webhook")[0]["alert"].take();
+    let pages = pages_beside_a_summary(&fleet).await?;
+    let page = &pages[0]["alert"];
     let customer = page["labels"]["customer"].as_str().unwrap();
     assert_eq!(page["annotations"]["description"], format!("{customer} is at 20"));
-    assert_eq!(fleet.received("/webhook").len(), 1000, "the rule itself does not page");
+    assert_eq!(pages.len(), 1000, "the rule itself does not page");
     let listed = fleet.until("/v1/rules/errors/groups", |_| true).await?;
     assert_eq!(listed["groups"].as_array().unwrap().len(), 1000);
     let found = fleet.until("/v1/rules/errors/groups?search=MER-99&limit=2", |_| true).await?;
@@ -279,10 +296,10 @@ async fn a_leader_that_dies_half_way_through_a_thousand_pages_loses_none_and_rep
     assert!(has(&fleet, 1000).is_none(), "the leader had finished");
     wait_until("the new leader has sent the rest", PATIENCE, async || has(&fleet, 1000)).await?;
     let_alertmanager_settle().await;
-    let pages = fleet.received("/webhook");
+    let pages = pages_beside_a_summary(&fleet).await?;
     let ids = BTreeSet::from_iter(pages.iter().map(|page| page["id"].as_str()));
     assert!(pages.len() <= 1250 && ids.len() == 1000, "{} pages with {} ids", pages.len(), ids.len());
     assert!(pages.iter().all(|page| page["state"] == "firing"));
-    assert!(pages.is_sorted_by_key(|page| page["epoch"].as_u64()));
+    assert!(fleet.received("/webhook").is_sorted_by_key(|page| page["epoch"].as_u64()));
     Ok(())
 }

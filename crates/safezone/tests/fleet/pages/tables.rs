@@ -280,11 +280,9 @@ async fn a_backup_and_a_copy_of_the_store_have_its_tables() -> Result<()> {
     let is_behind = async || rig.run(&["status", "--json"]).contains("store_behind").then_some(());
     wait_until("the lost row is missed", PATIENCE, is_behind).await?;
     for customer in &firing[1..] {
-        let path = format!("/v1/rules/errors/group?customer={customer}");
-        let look =
-            async || rig.cluster.get(coordinator, &path).await.filter(|it| it["partial"]["across"] == true);
-        let status = wait_until("it is across the backup's row", PATIENCE, look).await?;
-        assert!(status["reason_code"] == "store_behind" && status["incident"].is_null(), "{status}");
+        let path = format!("errors/group?customer={customer}");
+        let status = crate::lost_store::until(&rig.cluster, &path, "status", "FIRING").await;
+        assert!(status["incident"].is_null(), "{status}");
     }
     rig.run(&["store", "confirm"]);
     rig.until_firing(&firing).await?;
