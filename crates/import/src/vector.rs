@@ -320,8 +320,11 @@ fn any_of(alike: Vec<Branch>) -> anyhow::Result<Branch> {
 /// The sum of those that have a value. In PromQL one that is `0 / 0` would hide the failures of the others.
 fn sum_of(alike: &[Branch]) -> anyhow::Result<Branch> {
     let term = |branch: &Branch| {
-        let Value { present, absent } = branch.value()?;
-        let term = term_of_sum(&present).filter(|_| branch.filter.is_none() && present == absent);
+        let Value { mut present, absent } = branch.value()?;
+        let is_plain = branch.filter.is_none() && present == absent;
+        // The others count although this one has no series.
+        present.replace_if_absent(IfAbsent::Outage, IfAbsent::Zero);
+        let term = term_of_sum(&present).filter(|_| is_plain);
         term.context("it adds up recording rules that are neither sums nor their quotients")
     };
     let terms = alike.iter().map(term).collect::<Result<Vec<_>, _>>()?;

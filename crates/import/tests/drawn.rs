@@ -389,7 +389,8 @@ fn compare_with_promtool(has_fractions: bool) {
         });
         json!({ "interval": "10s", "input_series": Vec::from_iter(series), "promql_expr_test": queries })
     };
-    let tests = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).map(test));
+    // In this one a sum of recording rules lacks the series of one part.
+    let tests = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).chain([710_703]).map(test));
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, json!({ "tests": tests }).to_string()).unwrap();
     let output = Command::new("promtool").args(["test", "rules"]).arg(file.path()).output().unwrap();
