@@ -259,10 +259,12 @@ def parts_from_its_page(status):
 def only_the_rules_part_a_page_from_its_status(record, truth):
     """The cases that `incidents_follow_the_findings` leaves to it."""
     for alert in truth.plain_alerts + truth.option_alerts:
-        for event in alert.events:
+        for event, until in zip(alert.events, [*(event["status"]["changed_at_unix_ms"] for event in alert.events[1:]), truth.ended]):
             status = event["status"]
             if parts_from_its_page(status) and any(unseen.absences(alert, status)):
                 yield verdict(event["at"], unseen.explain_the_page(alert, status), f"no unseen site explains the incident of {status}")
+                if status["status"] == "SAFE":
+                    yield verdict(event["at"], unseen.is_held_in_time(alert, status, min(until, truth.ended)), f"the page is not held a lease after {status}")
 
 
 def incidents_follow_the_findings(record, truth):

@@ -45,6 +45,7 @@ class Pages:
 
     lag_s: float
     answers_after_s: float = 0
+    refuses: bool = False
     all: list[Page] = field(default_factory=list)
     unheard: list[Page] = field(default_factory=list)
     latest: dict[frozenset[tuple[str, str]], Page] = field(default_factory=dict)

@@ -27,6 +27,10 @@ def on_call(folder: Path, now: Callable[[], float]) -> Iterator[tuple[list[str],
             length = int(self.headers["Content-Length"])
             if len(text := self.rfile.read(length)) < length:
                 return
+            if self.path == "/webhook" and pages["webhook"].refuses:
+                with contextlib.suppress(ConnectionError):
+                    self.send_error(503)
+                return
             body = json.loads(text)
             with lock:
                 if self.path == "/webhook":

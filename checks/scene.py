@@ -135,7 +135,7 @@ class Scene:
             self.note(f"BROKEN: {complaint}")
             self.complaints.append(f"at {self.now():.0f} s, {complaint}")
 
-    def expect_pages(self, rules: str, ever: int, still_open: int, after_s: float = SETTLES_S, adopted: int = 0) -> None:
+    def expect_pages(self, rules: str, ever: int, still_open: int, after_s: float = SETTLES_S) -> None:
         """After that time, both receivers and the list of incidents must have so many for each of the rules."""
         time.sleep(after_s)
         for rule in rules.split():
@@ -143,9 +143,7 @@ class Scene:
             listed = self.get(f"/v1/incidents?rule={rule}&limit=10000") or {"incidents": []}
             ends["/v1/incidents"] = [it["ended_at_unix_ms"] is not None for it in listed["incidents"]]
             counts = {name: (len(ended), ended.count(False)) for name, ended in ends.items()}
-            # In Alertmanager, an incident that outlasts its store keeps the page that it had.
-            due = dict.fromkeys(counts, (ever, still_open)) | {"Alertmanager": (ever - adopted, still_open)}
-            wrong = {name: count for name, count in counts.items() if count != due[name]}
+            wrong = {name: count for name, count in counts.items() if count != (ever, still_open)}
             self.expect(not wrong, f"{rule} should have had {ever} pages with {still_open} open: {wrong}")
 
     def expect_status(self, rules: str, word: str) -> None:

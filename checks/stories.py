@@ -644,7 +644,7 @@ def restore_during_an_incident(it: Scene) -> None:
     time.sleep(6)
     restore(it)
     # It may have ended and begun again since the backup, so a new incident takes its place.
-    it.expect_pages(ERRORS, 2, 1, adopted=1)
+    it.expect_pages(ERRORS, 2, 1)
 
 
 @story()

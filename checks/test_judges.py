@@ -38,20 +38,27 @@ def complaints(side, words):
     return sum(1 for _, complaint in judge_options.each_group_and_partial_finding_is_paged(record, truth) if complaint)
 
 
-def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None):
+def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0):
     """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s until it is back."""
     errors = {"a": 40 if side == "FIRING" else 0, "b": their_errors}
     later = errors if errors_after is None else errors | {"b": errors_after}
+
+    def errors_of(site, tick):
+        return 100 if site == "a" and tick <= a_fails_until else (errors if tick <= 1000 else later)[site]
+
     truth = SimpleNamespace(
         option_rules={"errors"},
+        acks={"b": [{"at": back + 100}]},
+        ended=500_000,
         lease_ms=1000,
         window_ms=10_000,
-        requests=lambda sites, _: {tick: (100 * len(sites), sum((errors if tick <= 1000 else later)[it] for it in sites)) for tick in range(900, 2400)},
+        requests=lambda sites, _: {tick: (100 * len(sites), sum(errors_of(it, tick) for it in sites)) for tick in range(900, 2400)},
         outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000, "up": back, "back": back, "how": how}] if 100_000 <= end and start <= back else [],
         may_be_in_maintenance=lambda *_: has_leave,
     )
     alert = SimpleNamespace(name="errors", truth=truth, rule=options.Rule(), customer=None, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
     alert.value = lambda *_: errors["a"] / 100
+    alert.events = [{"status": {"missing_sites": ["b"], "excluded_sites": [], "cut_tick": tick, "changed_at_unix_ms": 100 * tick}} for tick in (1005, 1020)]
     return unseen.explain_the_page(alert, {"status": side, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held"}})
 
 
@@ -69,6 +76,27 @@ class Maintenance(unittest.TestCase):
             return is_explained("SAFE", 100, has_leave=False, back=105_000, errors_after=0, **more)
 
         self.assertEqual([explains(cut=1080), explains(cut=1080, how="cut from coordinator"), explains(cut=1250)], [True, False, False])
+
+    def test_a_site_that_took_the_failure_holds_its_page_only_until_it_is_seen_again(self):
+        def explains(cut):
+            """Half of its last word is too little to fail."""
+            return is_explained("SAFE", 60, cut=cut, has_leave=False, back=105_000, errors_after=0)
+
+        self.assertEqual([explains(1070), explains(1100)], [True, False])
+
+    def test_a_healthy_site_holds_no_page_whose_failure_had_been_over_for_3_s_as_it_left(self):
+        self.assertEqual([is_explained("SAFE", 0, a_fails_until=tick) for tick in (975, 965)], [True, False])
+
+    def test_only_a_failing_site_holds_a_page_whose_other_sites_recover_by_the_first_cut_without_it(self):
+        cases = ((30, 1003), (30, 1008), (0, 1003))
+        self.assertEqual([is_explained("SAFE", errors, a_fails_until=tick) for errors, tick in cases], [True, False, False])
+
+    def test_a_page_beside_safe_is_held_within_a_lease_and_3_s(self):
+        truth = SimpleNamespace(lease_ms=1000, outages=lambda *_: [])
+        for phase, until_ms, is_back, holds in (("open", 3900, True, True), ("open", 4100, True, False), ("held", 4100, True, True), ("open", 4100, False, True)):
+            alert = SimpleNamespace(truth=truth, rule=options.Rule(), sites=frozenset("ab"), deadline_ms=lambda fires: 3000, calls_for=lambda *_, is_back=is_back: is_back)
+            status = {"changed_at_unix_ms": 0, "cut_tick": 0, "excluded_sites": [], "incident": {"phase": phase}}
+            self.assertEqual(unseen.is_held_in_time(alert, status, until_ms), holds)
 
     def test_a_pages_deadline_stands_still_only_between_recover_at_and_the_limit(self):
         rule = SimpleNamespace(limit=0.25, recover_at=0.125, side="above")

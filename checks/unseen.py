@@ -3,6 +3,7 @@
 A status leaves out a site on maintenance, and the records that a site missed while it restarted or was paused. A page fills both in.
 """
 
+import itertools
 from collections.abc import Iterator
 from typing import Any
 
@@ -39,6 +40,19 @@ def first_tick_unsettled(alert: Any, status: dict[str, Any], deadline: int) -> i
     return first
 
 
+def seen_again(truth: Any, outage: Outage) -> float:
+    """The hole of a restart or a pause grows until the site's first batch."""
+    first_batch = next((ack["at"] for ack in truth.acks[outage["node"]] if ack["at"] > outage["up"]), truth.ended)
+    return float(max(outage["back"], first_batch))
+
+
+def cuts_without(alert: Any, outage: Outage) -> Iterator[int]:
+    for status in (event["status"] for event in alert.events):
+        is_lacking = outage["node"] in status["missing_sites"] + status["excluded_sites"]
+        if is_lacking and status["cut_tick"] and outage["began"] <= status["changed_at_unix_ms"] <= outage["back"]:
+            yield status["cut_tick"]
+
+
 def lacks(alert: Any, tick: int, until_ms: float) -> Iterator[tuple[Outage, bool, float]]:
     """Each outage that only a page fills in at a tick: whether its site is away on maintenance, and the largest part of the window that it lacks."""
     truth, start = alert.truth, tick * TICK_MS
@@ -49,9 +63,9 @@ def lacks(alert: Any, tick: int, until_ms: float) -> Iterator[tuple[Outage, bool
             yield it, True, 1
         is_brief_pause = it["how"].startswith("pause") and it["up"] - it["began"] <= LONGEST_PAUSE_MS
         if it["up"] <= until_ms and not it["how"].startswith("cut") and not is_brief_pause:
-            # The hole grows until the site's first batch.
-            lacked_ms = min(start, it["back"] + PROMISE_MS) - max(it["began"] - truth.lease_ms, start - truth.window_ms)
-            yield it, False, min(1, max(0, lacked_ms / truth.window_ms))
+            lacked_ms = min(start, seen_again(truth, it)) - max(it["began"] - truth.lease_ms, start - truth.window_ms)
+            if lacked_ms > 0:
+                yield it, False, min(1, lacked_ms / truth.window_ms)
 
 
 def absences(alert: Any, status: dict[str, Any]) -> Iterator[tuple[int, list[tuple[Outage, bool, float]]]]:
@@ -74,19 +88,39 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
     def suits_the_page(sums: list[Any]) -> bool:
         return bool(options.is_beyond(alert.rule, value_of(alert, sums), is_firing=is_open) == is_open)
 
+    def was_theirs(outage: Outage, unseen: set[str]) -> bool:
+        """Rules 3 and 6: as the site left, the other sites were on the status's side, and the page was not.
+
+        An open page may be so for its deadline after the value is back. A site that was failing itself is taken to go on failing,
+        so for that one it is enough that the others were back at the first cut without it.
+        """
+        left = list(range(int(outage["began"]) // TICK_MS - 1, int(outage["down"]) // TICK_MS + 1))
+        lately = range(left[0] - (PROMISE_MS // TICK_MS if is_open else 0), left[-1] + 1)
+        if is_open and any(suits_the_page(sums_of(alert, it, frozenset([outage["node"]]))) for it in lately):
+            left += itertools.islice(cuts_without(alert, outage), 1)
+        return any(not suits_the_page(sums_of(alert, it, alert.sites - unseen)) for it in left) and any(suits_the_page(sums_of(alert, it, alert.sites)) for it in lately)
+
     for tick, lacking in absences(alert, status):
         first, last = min(it["began"] for it, _, _ in lacking) - alert.truth.lease_ms, max(it["down"] for it, _, _ in lacking)
+        unseen = [it for it, is_away, _ in lacking if is_away or tick * TICK_MS <= seen_again(alert.truth, it)]
         for away in {frozenset(it["node"] for it, is_away, _ in lacking if is_away), frozenset()}:
             if suits_the_page(seen := sums_of(alert, tick, alert.sites - away)):
                 continue
+            if any(was_theirs(it, {it["node"] for it in unseen}) for it in unseen):
+                return True
             parts = {it["node"]: part for it, is_away, part in lacking if is_away == (it["node"] in away)}
             for then in range(int(first) // TICK_MS, int(last) // TICK_MS + 1):
                 words = {site: sums_of(alert, then, frozenset([site])) for site in parts}
-                filled = [own + sum(round(part * words[site][nth]) for site, part in parts.items()) for nth, own in enumerate(seen)]
-                # Rules 3 and 6: just before the sites left, the value was on the page's side only with them.
-                # Rule 6 asks only that the page was still open then, which it may be for its deadline after the value is back.
-                lately = range(then - (PROMISE_MS // TICK_MS if is_open else 0), then + 1)
-                was_theirs = not suits_the_page(sums_of(alert, then, alert.sites - set(parts))) and any(suits_the_page(sums_of(alert, it, alert.sites)) for it in lately)
-                if suits_the_page(filled) or was_theirs:
+                if suits_the_page([own + sum(round(part * words[site][nth]) for site, part in parts.items()) for nth, own in enumerate(seen)]):
                     return True
     return False
+
+
+def is_held_in_time(alert: Any, status: dict[str, Any], until_ms: float) -> bool:
+    """Rule 7, of a SAFE that was the last change until then: its page is held or over once the seen value has been back for a lease."""
+    truth, since_ms = alert.truth, status["changed_at_unix_ms"]
+    due_ms = since_ms + truth.lease_ms + alert.deadline_ms(fires=False) - alert.rule.keep_s * 1000
+    is_back = all(alert.calls_for(False, tick, alert.sites - set(status["excluded_sites"])) for tick in range(status["cut_tick"], due_ms // TICK_MS + 1))
+    # A takeover starts the lease again.
+    is_undisturbed = not truth.outages("coordinator", since_ms, due_ms) and not truth.outages("etcd", since_ms, due_ms)
+    return bool(status["incident"]["phase"] == "held" or until_ms <= due_ms or not is_back or not is_undisturbed)
