@@ -654,6 +654,10 @@ def restore_as_an_incident_ends(it: Scene) -> None:
     it.mend(0)
     time.sleep(6)
     restore(it)
+    # The store no longer knows that the dead site is healthy.
+    time.sleep(SETTLES_S + 5)
+    it.expect(all(page.resolved > it.now() for pages in it.pages.values() for page in pages.all), "a page has ended before each site was heard")
+    it.start(it.sites[SITES - 1])
     it.expect_pages(ERRORS, 1, 0, SETTLES_S + 5)
 
 

@@ -77,7 +77,12 @@ pub fn check(case: &Case, alert: &Alert, pages: &[&Page], polled_ms: u64, verdic
         let until = |ms: Option<u64>| seen.at_ms..ms.unwrap_or(u64::MAX).min(case.record.until_ms);
         let paged_ms = now.as_ref().map(|id| open_ms(id).map(|ms| ms.start));
         if let Some(ms) = paged_ms.filter(|ms| ms.is_none_or(|ms| ms > read_ms + TICK_MS)) {
-            verdict.late(Promise::OnePage, until(ms), alert.describe(seen, "nobody was paged"));
+            let (when_ms, evidence) = (until(ms), alert.describe(seen, "nobody was paged"));
+            if when_ms.end >= read_ms + case.oracle.lease_ms {
+                verdict.wrong(Promise::OnePage, when_ms, evidence);
+            } else {
+                verdict.late(Promise::OnePage, when_ms, evidence);
+            }
         }
         if let Some(ms) = before.as_ref().and_then(open_ms).filter(|ms| ms.end > read_ms + TICK_MS) {
             verdict.wrong(

@@ -70,15 +70,14 @@ fn still_spell(record: &Record, definitions: &[&Definition]) -> Option<(Range<u6
     all.all(|other| other.as_ref() == Some(&first)).then_some((when_ms, first))
 }
 
-/// From when some site may count as dead. One that is back for less than a lease may not have been heard, and its time
-/// may run from its last heartbeat.
+/// From when some site may count as dead. One that is back for less than a lease may not have been heard.
 fn first_death_ms(record: &Record, lease_ms: u64, unseen_for_ticks: u64) -> u64 {
     let absences_ms = (0..record.sites).flat_map(|site| {
         let silences = record.faults.iter().filter(|it| it.kind.is_silence() && it.kind.site() == Some(site));
         ranges::merged(silences.map(|it| it.from_ms..it.until_ms.saturating_add(lease_ms)))
     });
-    let deaths_ms = absences_ms
-        .filter_map(|ms| Some(ms.start - lease_ms + unseen_for_ticks * TICK_MS).filter(|it| *it < ms.end));
+    let deaths_ms =
+        absences_ms.filter_map(|ms| Some(ms.start + unseen_for_ticks * TICK_MS).filter(|it| *it < ms.end));
     deaths_ms.fold(record.until_ms, u64::min)
 }
 

@@ -1,14 +1,17 @@
 //! What holds of incidents under random values and faults, with real sites and a real leader.
 
+use std::ops::Range;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
-use safezone_protocol::{Caveat, Gap, Gaps, LogId};
+use safezone_protocol::{Caveat, Gap, Gaps, LogId, Tick};
 
 use crate::incidents::{pages, told};
 use crate::stage::Stage;
 
 const BEAT_MS: u64 = 1_500;
 const WINDOW_BEATS: i128 = 20;
+const WINDOW_TICKS: u64 = 300;
 
 /// Each site's records in a full window.
 const RECORDS: i128 = 1_000;
@@ -44,6 +47,16 @@ impl Rule {
         (loads.iter().sum::<i128>() - 1_500) * if self.kind.1 == "above" { 1 } else { -1 }
     }
 
+    /// How much further beyond the limit a whole window of one more site takes it.
+    fn pull(&self, load: i128) -> f64 {
+        let at_the_limit = if self.kind.0 == "mean(x)" { RECORDS / 2 } else { 0 };
+        (load - at_the_limit) as f64 * if self.kind.1 == "above" { 1.0 } else { -1.0 }
+    }
+
+    fn calm_loads(&self) -> [i128; 3] {
+        [if self.kind.1 == "above" { 100 } else { 900 }; 3]
+    }
+
     /// A calm fleet, just before a beat is sealed.
     fn stage(&self) -> Stage {
         let (Self { wait, keep, .. }, (value, side, unit)) = (self, self.kind);
@@ -61,7 +74,7 @@ impl Rule {
         let mut stage = Stage::with_config(1, &config);
         stage.keeps_marks = true;
         stage.customers.iter_mut().for_each(|customers| customers.clear());
-        load(&mut stage, [if side == "above" { 100 } else { 900 }; 3]);
+        load(&mut stage, self.calm_loads());
         stage.run_to(15.05);
         stage.changes.clear();
         stage
@@ -75,6 +88,16 @@ fn load(stage: &mut Stage, loads: [i128; 3]) {
 fn set(stage: &mut Stage, site: usize, sums: [i128; 2]) {
     stage.windows[site] = sums;
     stage.set(site, "acme", sums);
+}
+
+/// Rule 1: the least that a last word with this pull adds for a site's gap, at any of some ticks.
+fn least_fill(pull: f64, gaps: &Gaps, ticks: Range<Tick>) -> f64 {
+    let fill = |tick: u64| {
+        let is_lacking =
+            |it: &u64| gaps.iter().any(|gap| gap.from.0 <= *it && (gap.is_growing || *it <= gap.through.0));
+        pull * (tick + 1 - WINDOW_TICKS..=tick).filter(is_lacking).count() as f64 / WINDOW_TICKS as f64
+    };
+    (ticks.start.0..=ticks.end.0).map(fill).fold(f64::MAX, f64::min)
 }
 
 /// One site's absence, in beats.
@@ -214,16 +237,21 @@ proptest! {
         }
     }
 
-    /// A page is owed unless a low total would be enough with what the refusing sites had in the lease before a refusal.
+    /// A page is owed if the value is also across with each last word that the refusing sites may have.
     #[test]
     fn refused_input_delays_no_status_and_only_a_page_that_it_explains(rule in rules(), spells in vec((loads(), any::<[bool; 3]>()), 1..20)) {
         let rule = Rule { wait: 0, ..rule };
         let mut stage = rule.stage();
-        let (mut past, mut before) = (vec![[900; 3]], [0; 3]);
+        // The leader need have no sums of a calm key's mean, so rule 3 decides that.
+        let may_lack_words = rule.is_keyed && rule.kind.0 == "mean(x)";
+        let (mut past, mut calmest_words, mut is_explained) = (vec![rule.calm_loads()], [0.0; 3], false);
         for (loads, refusing) in spells {
-            let from = safezone_protocol::Tick::at(stage.first().1.wall_ms);
+            let from = Tick::at(stage.first().1.wall_ms);
             for site in (0..3).filter(|site| refusing[*site] && !stage.gaps[*site].is_growing()) {
-                before[site] += past.iter().rev().take(4).map(|loads| loads[site]).fold(0, i128::max);
+                // Its last word is from the last lease, and an older one fills what that lacked.
+                let own = past.iter().rev().take(4).map(|loads| rule.pull(loads[site])).fold(f64::MAX, f64::min);
+                calmest_words[site] = own + least_fill(calmest_words[site], &stage.gaps[site], from - 120..from);
+                is_explained |= may_lack_words;
             }
             past.push(loads);
             for (gaps, is_growing) in stage.gaps.iter_mut().zip(refusing).filter(|(gaps, now)| gaps.is_growing() != *now) {
@@ -235,10 +263,12 @@ proptest! {
             let open = pages(&stage).last().is_some_and(|(_, change)| change.incident.unwrap().is_live());
             let status = stage.changes.iter().rfind(|it| it.group.is_empty()).map(|it| &it.status);
             prop_assert!(matches!(status, Some(safezone_protocol::Status::Firing(_))) || rule.excess(loads) <= 0);
-            let filled = [0, 1, 2].map(|site| if stage.gaps[site].is_empty() { loads[site] } else { before[site] + loads[site] });
-            // The last words may take a mean either way.
-            let may_be_diluted = rule.kind.0 == "mean(x)" && stage.gaps.iter().any(|it| !it.is_empty());
-            prop_assert!(open || may_be_diluted || rule.excess(loads).min(rule.excess(filled)) <= 0);
+            is_explained &= rule.excess(loads) > 0;
+            let fills = [0, 1, 2].map(|site| least_fill(calmest_words[site], &stage.gaps[site], from..from + 30));
+            let fill: f64 = fills.iter().map(|fill| if rule.is_keyed { fill.min(0.0) } else { *fill }).sum();
+            // Each site's fill is rounded to whole records.
+            let is_owed = rule.excess(loads) > 0 && rule.excess(loads) as f64 + fill > 3.0 && !is_explained;
+            prop_assert!(open || !is_owed);
         }
     }
 }

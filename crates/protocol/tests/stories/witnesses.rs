@@ -51,15 +51,15 @@ fn a_key_fires_once_it_has_no_witness_and_until_it_is_forgotten() {
 }
 
 #[test]
-fn a_witness_that_is_away_for_a_minute_pages_nobody_and_one_that_stays_away_does() {
+fn a_key_pages_only_once_the_floor_of_its_dead_witness_has_left_the_window() {
     let mut stage = settled(10);
     (0..2).for_each(|site| stage.set(site, "key-7", [0, 0]));
     stage.run(15_000);
     stage.cut_off.insert((2, 0));
-    stage.run(60_000);
+    // Its last word is a floor, which vouches for only some of its records. That leaves the window as they would.
+    stage.run(450_000);
     assert_eq!(told(&stage), [""; 0]);
-    // The records that it left behind are in the window for this long.
-    stage.run(560_000);
+    stage.run(170_000);
     assert_eq!(told(&stage), ["firing"]);
 }
 

@@ -91,10 +91,8 @@ impl Incidents<'_> {
     fn judge_opening(&self, look: &Look) -> Result<(), Failure> {
         let (case, wrong) = (self.case, |promise, why: &str| Err((promise, format!("it paged, and {why}"))));
         let first = case.definition.judges_waits_from(false);
-        let is_seen = |tick| self.may_see(&self.look(tick), Lean::Across);
-        let may_start = |tick| is_seen(tick) && self.may_fill_at(tick, Lean::Across);
-        // Between two cuts, floors prove only the seen value.
-        let may_go_on = |tick| is_seen(tick) || self.may_fill_at(tick, Lean::Across);
+        let may_go_on = |tick| self.may_fill_at(tick, Lean::Across);
+        let may_start = |tick| self.may_see(&self.look(tick), Lean::Across) && may_go_on(tick);
         if !self.may_see(look, Lean::Across) {
             wrong(Promise::NoFalsePage, "the seen value was not across")
         } else if self.has_nobody(look) && !self.values().is_window_empty(look).may {
@@ -127,15 +125,10 @@ impl Incidents<'_> {
         }
         self.may_count_as_back(span, look).map_err(|why| ended(Promise::IncidentLasts, why))?;
         let keep_ms = case.definition.shortest_keep_ms_at(Tick(look.tick).end_ms());
-        let may_start = |tick| self.may_count_as_back(span, &self.look(tick)).is_ok();
-        let may_go_on = |tick| self.may_see(&self.look(tick), Lean::Back);
-        self.may_have_lasted(
-            (keep_ms, look.tick, case.definition.judges_waits_from(true)),
-            may_start,
-            may_go_on,
-        )
-        .then_some(())
-        .ok_or_else(|| ended(Promise::NeverSooner, "it had not been back for its `keep_firing_for`"))
+        let is_back = |tick| self.may_count_as_back(span, &self.look(tick)).is_ok();
+        self.may_have_held((keep_ms, look.tick, case.definition.judges_waits_from(true)), is_back)
+            .then_some(())
+            .ok_or_else(|| ended(Promise::NeverSooner, "it had not been back for its `keep_firing_for`"))
     }
 
     /// Rule 7: it is held, or held for other sites than before.
@@ -149,19 +142,15 @@ impl Incidents<'_> {
         let wrong = |why: String| Err((Promise::HeldWhenBack, format!("its page is held, and {why}")));
         let may_be_back = |tick| self.may_see(&self.look(tick), Lean::Back);
         let first = self.case.definition.judges_waits_from(true);
-        let since_ms = Tick(span.first_opening.start).end_ms()..look.made_ms.end;
-        let may_be_awaited = |number: &usize| {
-            let sites = self.values().sites(Run::Page).all().iter().filter(|it| it.number == *number);
-            let mut lacking_ms = sites.flat_map(|site| site.when_ms(|sight| !sight.is_complete()));
-            // The record does not say which sites had no room for a key.
-            !self.alert.unwatched.is_empty() || lacking_ms.any(|ms| ranges::overlap(&ms, &since_ms))
-        };
+        let awaited = Vec::from_iter(site_numbers(&after.waiting_for));
         if before.phase != Phase::Held
             && !self.may_have_held((self.easing_ms(), look.tick, first), may_be_back)
         {
             wrong("the seen value has not been back for a lease".into())
-        } else if let Some(site) = site_numbers(&after.waiting_for).find(|site| !may_be_awaited(site)) {
-            wrong(format!("site-{site}, which it waits for, has lacked nothing during its incident"))
+        } else if let Some(site) = self.takers_to_await(span, look).iter().find(|it| !awaited.contains(it)) {
+            wrong(format!("it does not wait for site-{site}, which took its failure"))
+        } else if let Some(site) = awaited.iter().find(|it| !self.may_hold(span, **it, look)) {
+            wrong(format!("it waits for site-{site}, which cannot be what keeps it open"))
         } else {
             Ok(())
         }
@@ -173,10 +162,7 @@ impl Incidents<'_> {
             self.may_see(look, Lean::Across) && self.may_fill_without(span, awaited, look, Lean::Across)
         };
         let (for_ms, first) = (self.case.oracle.rule.for_ms, self.case.definition.judges_waits_from(false));
-        let may_go_on = |tick| {
-            self.may_see(&self.look(tick), Lean::Across)
-                || self.may_fill_without(span, awaited, &self.look(tick), Lean::Across)
-        };
+        let may_go_on = |tick| self.may_fill_without(span, awaited, &self.look(tick), Lean::Across);
         if !is_new(look) {
             Err((
                 Promise::OnePage,
@@ -210,7 +196,7 @@ impl Incidents<'_> {
     /// Whether the filled value may lean this way without the sites that a page is held for.
     ///
     /// Any total is lower without a site. So under one that fires `below`, no crossing is without a site that is at hand.
-    fn may_fill_without(&self, span: &Span, awaited: &[usize], look: &Look, lean: Lean) -> bool {
+    pub(super) fn may_fill_without(&self, span: &Span, awaited: &[usize], look: &Look, lean: Lean) -> bool {
         let sites = self.values().sites(Run::Page).in_doubt(look).filter(|it| awaited.contains(&it.number));
         let all = Vec::from_iter(sites.map(|site| site.held(look)));
         let is_back = |own: &Vec<Held>| own.iter().all(|it| it.is_at_hand());

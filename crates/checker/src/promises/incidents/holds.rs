@@ -5,6 +5,7 @@ use std::ops::Range;
 use safezone_coordinator::json::Phase;
 use safezone_protocol::{TICK_MS, Tick};
 
+use super::super::leases::site_numbers;
 use super::super::unseen::{Departure, Held, Lean, Look, Odds, Run, Site, Standing};
 use super::super::{Sight, ranges};
 use super::{Incidents, Span, live};
@@ -22,7 +23,7 @@ impl Incidents<'_> {
             Err("its few records at hand were across, and a site that had left was unseen")
         } else if self.awaits_every_site(look).must {
             Err("it had to wait for every site")
-        } else if self.must_await_its_takers(span, look) {
+        } else if !self.takers_to_await(span, look).is_empty() {
             Err("the sites that took its failure with them were unseen")
         } else {
             Ok(())
@@ -82,6 +83,49 @@ impl Incidents<'_> {
         };
         let all = Vec::from_iter(site.held(look).into_iter().map(odds));
         Odds { may: all.iter().any(|it| it.may), must: all.iter().all(|it| it.must) }
+    }
+
+    /// The sites that clients had last been told, by a tick, that its page was held for.
+    pub(super) fn awaited_at(&self, tick: u64) -> Vec<usize> {
+        let last = self.changes.iter().rfind(|seen| seen.at_ms <= Tick(tick).end_ms());
+        last.and_then(|seen| live(seen)).map_or_else(Vec::new, |it| site_numbers(&it.waiting_for).collect())
+    }
+
+    /// Whether a finding has the sums of none of some sites.
+    pub(super) fn are_all_away(&self, numbers: &[usize], look: &Look) -> Odds {
+        let sites = self.values().sites(Run::Page).in_doubt(look).filter(|it| numbers.contains(&it.number));
+        let all = Vec::from_iter(sites.map(|site| site.held(look)));
+        let is_away = |held: &Held| matches!(held, Held::Sight(sight, _) if sight.is_away());
+        let has_each = !numbers.is_empty() && all.len() == numbers.len();
+        Odds {
+            may: has_each && all.iter().all(|own| own.iter().any(is_away)),
+            must: has_each && all.iter().all(|own| own.iter().all(is_away)),
+        }
+    }
+
+    /// Whether a page may be held for a site. The list may be that of any finding during a wait that is still running.
+    pub(super) fn may_hold(&self, span: &Span, number: usize, look: &Look) -> bool {
+        let (rule, standing) = (self.case.oracle.rule, Standing::Open(span.first_opening.clone()));
+        // The record does not say which sites had no room for a key.
+        if !self.alert.unwatched.is_empty() {
+            return true;
+        }
+        let Some(site) = self.values().sites(Run::Page).all().iter().find(|it| it.number == number) else {
+            return false;
+        };
+        let holds_at = |look: &Look| {
+            // One that left before the incident holds it only by its last word, and only if no site has taken the failure.
+            let has_cause = |site: &Site, it: &Departure| Odds {
+                may: standing.has_seen_leave(it).may
+                    || !rule.resolve_on_partial
+                    || !self.values().has_run_out(site, it, look).must
+                        && self.takers_to_await(span, look).is_empty(),
+                must: false,
+            };
+            self.one_site(site, look, |sight| !sight.is_complete(), has_cause).may
+        };
+        let waits = rule.for_ms.max(rule.keep_firing_for_ms) / TICK_MS + self.case.grace_ticks();
+        holds_at(look) || (look.tick.saturating_sub(waits)..look.tick).any(|tick| holds_at(&self.look(tick)))
     }
 
     /// Whether a key's page waits for a site that left during its incident, if its records are too few.
@@ -184,25 +228,26 @@ impl Incidents<'_> {
         self.any_site(look, Sight::is_unseen, has_kept_it).may
     }
 
-    /// Whether they must be, and must have been since they left, with no sign of the failure at the other sites meanwhile.
-    fn must_await_its_takers(&self, span: &Span, look: &Look) -> bool {
+    /// Those that are unseen, if half must be and have been since they left, with no sign of the failure at the other sites meanwhile.
+    pub(super) fn takers_to_await(&self, span: &Span, look: &Look) -> Vec<usize> {
         let takers = self.takers(span, look);
         let has_stayed = |(site, departure, odds): &&(&Site, &Departure, Odds)| {
             let is_it = |_: &Site, it: &Departure| Odds { may: true, must: std::ptr::eq(it, *departure) };
             odds.must && self.one_site(site, look, Sight::is_unseen, is_it).must
         };
         let stayed = Vec::from_iter(takers.iter().filter(has_stayed));
-        let Some(first) = stayed.iter().map(|(_, it, _)| it.left.end).min() else { return false };
+        let Some(first) = stayed.iter().map(|(_, it, _)| it.left.end).min() else { return Vec::new() };
         let may_be_back = |(site, departure, _): &&(&Site, &Departure, Odds)| {
             departure.unseen_ms.end < look.made_ms.end
                 || !self.one_site(site, look, Sight::is_unseen, |_, _| Odds { may: true, must: true }).must
         };
         let held = self.held_ticks(span);
         let mut since = (first..look.tick).filter(|tick| !ranges::holds(&held, *tick));
-        takers.iter().filter(may_be_back).count() <= stayed.len()
+        let hold = takers.iter().filter(may_be_back).count() <= stayed.len()
             && !since.any(|tick| {
                 [Lean::Failing, Lean::FewAndFailing].into_iter().any(|it| self.may_see(&self.look(tick), it))
-            })
+            });
+        stayed.iter().filter(|_| hold).map(|(site, ..)| site.number).collect()
     }
 
     /// The ticks of the findings that were made while an incident was held.

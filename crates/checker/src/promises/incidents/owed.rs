@@ -77,7 +77,13 @@ impl Incidents<'_> {
             let why = format!("the seen value has been back, and incident {} was not held", span.id);
             report(Promise::HeldWhenBack, unheld, &why);
 
-            let is_across = |tick| !self.may_see(&self.look(tick), Lean::NotAcross);
+            // While the sites that it is held for are away, a crossing is another failure, which must be across in both values.
+            let is_across = |tick| {
+                let (look, awaited) = (self.look(tick), self.awaited_at(tick));
+                !(self.may_see(&look, Lean::NotAcross)
+                    || self.are_all_away(&awaited, &look).may
+                        && self.may_fill_without(span, &awaited, &look, Lean::NotAcross))
+            };
             let swallowed = first_overdue(&opening, &|it| it.phase == Phase::Held, &is_across);
             let why = format!("it has failed anew, and incident {} stayed held", span.id);
             report(Promise::PageInTime, swallowed, &why);

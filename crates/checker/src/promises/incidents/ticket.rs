@@ -31,10 +31,11 @@ impl<'a> Unconfirmed<'a> {
         let (polls, judged) = (told.map_or(&[][..], Vec::as_slice), case.judged_ticks());
         let mut ticks = Vec::from_iter(polls.iter().filter(|(_, has)| *has).map(|(ms, _)| Tick::at(*ms).0));
         ticks.dedup_by(|next, last| *next < *last + EVERY_TICKS);
-        // An edit may have come while it stood, and a restore has causes of its own.
+        // An edit or a restore may have come during the wait that led to it.
+        let wait_ms = case.oracle.rule.for_ms + case.news_ticks() * TICK_MS;
         let is_judged = |tick: &u64| {
             (judged.start + case.grace_ticks()..judged.end).contains(tick)
-                && !case.has_restore(0, tick * TICK_MS)
+                && !case.has_restore((tick * TICK_MS).saturating_sub(wait_ms), tick * TICK_MS)
         };
         Self { polls, unexplained: ticks.into_iter().filter(is_judged).collect(), owed: Vec::new() }
     }

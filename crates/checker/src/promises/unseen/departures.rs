@@ -254,6 +254,21 @@ impl Site {
         })
     }
 
+    /// The first tick at which it may really have been unseen. A last report from before that is no absence, but a
+    /// leader may date one by the last tick that the site had sealed.
+    pub(super) fn earliest_absence(&self, departure: &Departure) -> u64 {
+        let noticed_ms = departure.unseen_ms.start;
+        let spell = self.spells.iter().find(|(it, _)| it.when_ms.start == noticed_ms && it.sight.is_away());
+        let silence = self
+            .silent_ms
+            .iter()
+            .find(|ms| ms.start <= noticed_ms && ms.end > departure.left.start * TICK_MS);
+        spell
+            .and(silence)
+            .map_or(0, |ms| Tick::at(ms.start.saturating_sub(SLACK_MS + 500)).0)
+            .max(departure.left.start)
+    }
+
     /// Whether it could not be heard around an instant, or afterward of what it then had.
     pub(super) fn was_gone(&self, at_ms: u64) -> bool {
         self.gone_ms.iter().any(|ms| ms.start + SLACK_MS < at_ms && at_ms + DEADLINE_MS < ms.end)

@@ -158,7 +158,12 @@ impl Values<'_> {
             kind => matches!(kind, FaultKind::Moving(_) | FaultKind::StoreRolledBack),
         };
         let terms = record.hearing.iter().flat_map(|it| &it.terms_ms).map(|ms| *ms..ms + 1);
-        let edits = record.configs.iter().map(|it| it.asked_ms..it.settled_ms);
+        // An edit that leaves the rule's sums alone loses none.
+        let (since_ms, end_ms) =
+            (self.case.definition.keeps_sums_since_ms(), self.case.definition.period_ms().end);
+        let edits =
+            record.configs.iter().filter(move |it| it.settled_ms <= since_ms || end_ms <= it.asked_ms);
+        let edits = edits.map(|it| it.asked_ms..it.settled_ms);
         let labels = record.relabels.iter().map(|it| it.asked_ms..it.stored_ms + 1);
         let faults = record.faults.iter().filter(move |it| is_loss(&it.kind));
         let all = terms
@@ -328,7 +333,7 @@ impl Values<'_> {
         let (left, definition) = (&departure.left, self.case.definition);
         let patience = definition.unseen_for_ticks_since(left.start * TICK_MS);
         Odds {
-            may: look.tick + 2 >= left.start + patience.start(),
+            may: look.tick + 2 >= site.earliest_absence(departure) + patience.start(),
             must: look.tick > left.end + patience.end() && !self.may_start_again(site, departure, look),
         }
     }

@@ -103,7 +103,8 @@ fn a_pager_that_does_not_follow_the_incidents_is_caught() {
         assert!(find(&falsified(&record, falsify), promise, severity).evidence.contains(why));
     };
     let later = |page: &Page| Page { at_ms: page.at_ms + 30_000, ..page.clone() };
-    says(Promise::OnePage, Late, "nobody was paged", &Vec::clear);
+    says(Promise::OnePage, Wrong, "nobody was paged", &Vec::clear);
+    says(Promise::OnePage, Wrong, "nobody was paged", &|pages| pages[0].at_ms += 9000);
     says(Promise::OnePage, Late, "nobody was paged", &|pages| pages[0].at_ms += 5000);
     says(Promise::OnePage, Wrong, "its page stayed open", &|pages| pages[1].at_ms += 5000);
     says(Promise::OnePage, Wrong, "no change had opened it", &|pages| pages[0].epoch -= 1);

@@ -18,6 +18,7 @@ enum Turn {
     /// In place of the last, if that is live.
     Opens,
     IsHeldFor(usize),
+    IsHeldForBoth(usize, usize),
     Reopens,
     Ends,
 }
@@ -48,6 +49,9 @@ fn retold(record: &Record, turns: &[(u64, Turn)]) -> Vec<String> {
         let (state, phase, waiting_for) = match turn {
             Opens | Reopens => (IncidentState::Open, Phase::Open, Vec::new()),
             IsHeldFor(site) => (IncidentState::Open, Phase::Held, vec![format!("site-{site}")]),
+            IsHeldForBoth(a, b) => {
+                (IncidentState::Open, Phase::Held, [a, b].map(|it| format!("site-{it}")).into())
+            }
             Ends => (IncidentState::Ended, Phase::Ended, Vec::new()),
         };
         let (value, ended_at_unix_ms) = (None, None);
@@ -117,6 +121,15 @@ fn rule_2_a_page_opens_once_both_values_are_across_and_its_wait_is_over() {
 }
 
 #[test]
+fn rule_2_a_wait_starts_again_when_only_the_seen_value_has_stayed_across() {
+    let quiet = [requests(0, 200, 0..40), requests(1, 200, 0..60), requests(1, 200, 72..90)];
+    let flows = good(2..5, 400).chain(quiet).collect();
+    let record = story_of(&format!("{OUTAGE}, for = '20s'"), BY[0], flows, &[away(4, 55..140)]);
+    assert_passes(&record, &[(119, Opens)]);
+    assert_caught(&record, &[(100, Opens)], "had not been across for its `for`");
+}
+
+#[test]
 fn rule_3_a_site_with_no_last_word_explains_only_a_crossing_that_the_others_had_as_it_left() {
     let rule = format!("{ERRORS}, window = '5m'");
     let flows = vec![burst(0, 200, 100, 5), burst(1, 502, 5, 5)];
@@ -135,7 +148,7 @@ fn rule_4_a_last_word_runs_out_after_unseen_for() {
     let record =
         story(&format!("{OUTAGE}, unseen_for = '30s'"), BY[0], &[], &[away(3, 50..120), away(4, 50..120)]);
     assert_passes(&record, &[(82, Opens), (122, Ends)]);
-    assert_caught(&record, &[(65, Opens), (122, Ends)], NOT_ACROSS);
+    assert_caught(&record, &[(79, Opens), (122, Ends)], NOT_ACROSS);
     assert_caught(&record, &[(110, Opens), (122, Ends)], MISSED);
 }
 
@@ -178,6 +191,18 @@ fn rule_5_a_page_ends_once_both_values_have_been_back_for_its_wait() {
 }
 
 #[test]
+fn rule_5_its_wait_starts_again_when_only_the_seen_value_has_stayed_back() {
+    let failing = |site, records, when| Flow { records, ..requests(site, 502, when) };
+    let flows =
+        good(0..5, 400).chain([failing(0, 4, 40..150), failing(1, 10, 40..70), failing(1, 3, 82..100)]);
+    let rule = format!("{ERRORS}, keep_firing_for = '12s'");
+    let record = story_of(&rule, BY[0], flows.collect(), &[away(0, 60..140)]);
+    let held_until = |second| [(45, Opens), (90, IsHeldFor(0)), (second, Ends)];
+    assert_passes(&record, &held_until(119));
+    assert_caught(&record, &held_until(108), "had not been back for its `keep_firing_for`");
+}
+
+#[test]
 fn rule_5_a_key_with_too_few_failing_records_is_not_back_while_a_site_that_left_is_unseen() {
     let flows = vec![
         requests(0, 502, 40..120),
@@ -209,7 +234,7 @@ fn rule_7_a_page_is_held_after_a_lease_and_a_failure_elsewhere_is_then_a_new_pag
         let then = |turns: &[(u64, Turn)]| [&first[..], turns].concat();
         assert_passes(&record, &then(&[(106, Opens)]));
         assert_caught(&record, &[(47, Opens), (66, IsHeldFor(0))], "has not been back for a lease");
-        assert_caught(&record, &[(47, Opens), (75, IsHeldFor(2))], "has lacked nothing");
+        assert_caught(&record, &[(47, Opens), (75, IsHeldForBoth(0, 2))], "site-2, which cannot be");
         assert_caught(&record, &[(47, Opens)], "was not held");
         assert_caught(&record, &[(47, Opens), (106, Opens)], "its last page was not held");
         assert_caught(
@@ -219,6 +244,16 @@ fn rule_7_a_page_is_held_after_a_lease_and_a_failure_elsewhere_is_then_a_new_pag
         );
         assert_caught(&record, &then(&[]), "it has failed anew");
         assert_caught(&record, &then(&[(110, Reopens)]), "its page is held no more");
+    }
+}
+
+#[test]
+fn rule_7_a_page_is_held_for_the_site_that_took_its_failure() {
+    for by in BY {
+        let record = story(ERRORS, by, &[(0, 40..80)], &[away(3, 35..110), away(0, 65..110)]);
+        assert_passes(&record, &[(47, Opens), (75, IsHeldFor(0)), (112, Ends)]);
+        assert_caught(&record, &[(47, Opens), (75, IsHeldFor(3))], "does not wait for site-0");
+        assert_caught(&record, &[(47, Opens), (75, IsHeldForBoth(0, 3))], "site-3, which cannot be");
     }
 }
 
