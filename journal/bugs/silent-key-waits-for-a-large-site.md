@@ -21,7 +21,7 @@ Since such a site is not asked for its keys, the leader gets the same bytes in b
 | Option | What it gained | Why it lost |
 |---|---|---|
 | Page if three sites at hand know of the key, and the missing one had lent no floor under it. A witness goes on lending once it is asked, so the key has never depended on that site | Every widespread key, for no bytes and no memory | The second world, if the traffic moves within a window of the fault. This is the one to take if that risk is ever accepted |
-| Ask for the key's last 3 s, and page if it has fallen to a quarter from 16 records or more | Keys of about ten records a second, at any number of sites, for one query | The same, and a stray burst at one site pages. `a_witness_that_is_away_for_a_minute_pages_nobody_and_one_that_stays_away_does` failed. Its key was first made smaller to pass, which a review refused |
+| Ask for the key's last 3 s, and page if it has fallen to a quarter from 16 records or more | Keys of about ten records a second, at any number of sites, for one query | The same, and a stray burst at one site pages. `a_key_pages_only_once_the_floor_of_its_dead_witness_has_left_the_window` failed. Its key was first made smaller to pass, which a review refused |
 | Let sites share a million statements, so that one may push up to 32,000 keys | Every key of a small or uneven fleet | Each rule had that room. With ten rules, six sites and 180,000 busy keys, the leader took seven times the CPU, and on a loaded machine it gave 503 for 43 s and lost pages. One bound over all rules, on the keys that change, was not tried |
 | Each site sends a filter of its keys, and its changes. Not built | Keys that the missing site did not have | At a byte a key, 800 sites with 100,000 each send 80 MB, and again at a cold start. The store has no room for it. And a large customer is in every filter, so it still waits |
 

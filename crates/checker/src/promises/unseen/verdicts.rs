@@ -57,9 +57,7 @@ impl Values<'_> {
         {
             return Odds::NEVER;
         }
-        // Nobody asks about a calm key as a site that is at hand loses input or gets a hole, so that is left to the key's first cut.
-        let is_asked_later = matches!(sight, Sight::AtHand(holes) if self.is_low_total(alert, look.tick) || holes.iter().any(|it| it.is_lost));
-        if is_asked_later || self.may_start_again(site, departure, look) {
+        if self.may_start_again(site, departure, look) {
             return Odds { may: true, must: false };
         }
         let Explanation { may, must } = self.explanation(alert, look.run, site, departure);
