@@ -503,7 +503,7 @@ fn a_page_that_resolves_during_its_incident_is_wrong() {
 
 #[test]
 fn a_page_that_never_comes_comes_twice_or_never_resolves_is_caught() {
-    find(&paging(|pages, _| pages.clear()), Promise::OnePage, Late);
+    find(&paging(|pages, _| pages.clear()), Promise::OnePage, Wrong);
     find(&paging(|pages, _| drop(pages.pop())), Promise::OnePage, Wrong);
     let orphan = |pages: &mut Vec<Page>, _| pages.push(Page { rule: "removed".into(), ..pages[0].clone() });
     assert!(find(&paging(orphan), Promise::OnePage, Wrong).evidence.contains("no rule has"));
