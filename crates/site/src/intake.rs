@@ -106,9 +106,6 @@ impl Intake {
         if still_ms > PAUSE_MS {
             self.sources.note_downtime(now.tick() - still_ms / TICK_MS, now.tick());
         }
-        // The sources weigh late records, so the window's own count of them is left out.
-        sealed.gaps.iter_mut().for_each(|(_, gaps)| gaps.retain(|gap| gap.cause != Caveat::LateRecords));
-        sealed.gaps.retain(|(_, gaps)| !gaps.is_empty());
         self.sources.mark(sealed);
         self.add_refusals(now.steady_ms, sealed);
     }

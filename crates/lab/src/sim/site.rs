@@ -8,17 +8,20 @@ use rand::Rng;
 use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
 use safezone_protocol::message::{FromSite, LaterStarts, Predecessor, Start, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
-use safezone_protocol::{Caveat, CoordinatorId, Edition, LogId, Now, Span, Term, Tick, Witnessed};
+use safezone_protocol::{
+    Caveat, CoordinatorId, Edition, Gaps, LogId, Now, SealedTick, Span, Term, Tick, Witnessed,
+};
 use safezone_rules::{Batch, RuleSet};
 use safezone_simnet::{Link, Network, Node, Segment, Socket};
 use safezone_site::RECORD_TICKS;
 use safezone_site::sequencer::{Horizon, Sequencer, Unsynced};
+use safezone_site::sources::{self, Delivery, Lines, Sources};
 use safezone_site::window::{Fill, Pane, Stamp, Window};
 
 use super::Lie;
 use super::agenda::{Clock, Detail};
 use super::backlogs::Backlog;
-use super::plan::Disk;
+use super::plan::{Disk, Fault};
 use super::world::{Input, Outside};
 use crate::oracle::Ack;
 use crate::promises::{FaultKind, FaultSpan};
@@ -108,6 +111,8 @@ struct Entry {
 struct Process {
     machine: Site,
     sequencer: Sequencer,
+    /// Only a site whose input is ever late has them. They have no other gaps to give here.
+    sources: Option<Sources>,
     unsynced: VecDeque<(Unsynced, Entry)>,
     /// The batches whose clients are waiting, by position.
     unanswered: BTreeMap<u64, Entry>,
@@ -239,8 +244,16 @@ impl SiteHost {
             Some(_) => self.log.later_starts.push(Start { tick, position }),
         }
         machine.set_bounds(outside.plan.bounds);
-        while let Some(sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick)) {
-            self.log.seal(sealed.tick, self.node, outside);
+        let is_ever_late = outside
+            .plan
+            .episodes
+            .iter()
+            .any(|it| matches!(it.fault, Fault::LateInput(site, _) if site == self.site));
+        let mut sources = is_ever_late.then(|| self.log.sources(now.tick()));
+        while let Some(mut sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick))
+        {
+            sources.iter_mut().for_each(|sources| mark(sources, &mut sealed));
+            self.log.seal(&sealed, self.node, outside);
             machine.handle_sealed(now, sealed);
         }
         for (coordinator, _) in self.links.iter().filter(|(_, (_, is_up))| *is_up) {
@@ -250,6 +263,7 @@ impl SiteHost {
         self.process = Some(Process {
             machine,
             sequencer,
+            sources,
             unsynced,
             unanswered,
             timeout_ms: None,
@@ -382,10 +396,11 @@ impl SiteHost {
             SiteTimer::Fill => process.fill(&self.log, outside.plan.has_checkpoints),
             SiteTimer::AskTime | SiteTimer::Dial(_) => {}
         }
-        while let Some(sealed) =
+        while let Some(mut sealed) =
             process.sequencer.poll_sealed(now, |rule, tick| process.machine.wants_groups(rule, tick))
         {
-            self.log.seal(sealed.tick, self.node, outside);
+            process.sources.iter_mut().for_each(|sources| mark(sources, &mut sealed));
+            self.log.seal(&sealed, self.node, outside);
             if outside.plan.has_checkpoints && sealed.tick.0.is_multiple_of(CHECKPOINT_TICKS) {
                 let older = process.next_checkpoint.replace(process.sequencer.window().clone());
                 self.log.checkpoint = older.or(self.log.checkpoint.take());
@@ -511,6 +526,11 @@ impl SiteHost {
     }
 }
 
+fn mark(sources: &mut Sources, sealed: &mut SealedTick) {
+    let (gaps, _) = sources.seal(sealed.tick, &sealed.rules);
+    sealed.add_gaps(gaps);
+}
+
 /// Tells the checker that a site is blind at the tick `sealed`.
 fn note_refusing_late(outside: &mut Outside, site: usize, sealed: Tick) {
     let (from_ms, until_ms, kind) = ((sealed - 1).end_ms(), sealed.end_ms(), FaultKind::RefusingLate(site));
@@ -529,6 +549,7 @@ impl Process {
         }
         for (group, entry) in self.unsynced.drain(..) {
             let Ok(synced) = group.sync(|_| Ok::<_, Infallible>(()));
+            self.sources.iter_mut().for_each(|sources| entry.deliver(sources));
             log.entries.push(entry);
             self.sequencer.handle_synced(synced);
         }
@@ -625,13 +646,58 @@ impl Log {
 
     /// Notes each tick up to this one at which most records were late. A start or a pause skips some ticks' seals, but
     /// what was so at those still counts.
-    fn seal(&mut self, tick: Tick, node: Node, outside: &mut Outside) {
+    fn seal(&mut self, sealed: &SealedTick, node: Node, outside: &mut Outside) {
+        let tick = sealed.tick;
         let first = (std::mem::replace(&mut self.sealed, tick) + 1).min(tick);
         let (Node::Site(host), [oldest, ..]) = (node, &self.entries[..]) else { return };
         let site = outside.site_of_host[host];
         for tick in (first.max(oldest.tick).0..=tick.0).map(Tick).filter(|tick| self.is_mostly_late(*tick)) {
             note_refusing_late(outside, site, tick);
         }
+        let is_late = |gaps: &Gaps| gaps.iter().any(|gap| gap.is_growing && gap.cause == Caveat::LateRecords);
+        for rule in
+            sealed.gaps.iter().filter(|(_, gaps)| is_late(gaps)).map(|(rule, _)| &sealed.rules.rules()[*rule])
+        {
+            if self.may_fill_window(tick, rule.shortest_window_ticks()) {
+                let spells = &mut outside
+                    .record
+                    .uncounted
+                    .entry(rule.name.clone())
+                    .or_default()
+                    .entry(site)
+                    .or_default()
+                    .late;
+                match spells.last_mut().filter(|last| last.end >= first.0) {
+                    Some(last) => last.end = last.end.max(tick.0 + 1),
+                    None => spells.push(tick.0..tick.0 + 1),
+                }
+            }
+        }
+    }
+
+    /// Whether late records were the most in a window, or in what a site has seen of it since an edit. A site keeps the oldest
+    /// eighth of a window only roughly.
+    fn may_fill_window(&self, tick: Tick, window_ticks: u64) -> bool {
+        let recent = self.entries.iter().rev().skip_while(|entry| entry.tick > tick);
+        let recent = recent.take_while(|entry| entry.tick + window_ticks + window_ticks.div_ceil(8) > tick);
+        let mut excess = 0;
+        recent.into_iter().any(|entry| {
+            let is_inside = entry.tick + window_ticks > tick + window_ticks.div_ceil(8);
+            excess += i64::from(entry.late) - if is_inside { entry.batch.records as i64 } else { 0 };
+            excess > 0
+        })
+    }
+
+    /// What a site's file of sources holds, if it was saved with the last batch.
+    fn sources(&self, now: Tick) -> Sources {
+        let first = self.entries.first().map_or(now, |entry| entry.tick);
+        let mut sources =
+            Sources::load(None, sources::Start { ran: first, sealed: first, now: first, has_batches: false });
+        for entry in &self.entries {
+            entry.deliver(&mut sources);
+            sources.seal(entry.tick, &entry.rules.0);
+        }
+        sources
     }
 
     /// Whether most records of the 10 s up to a tick were late. The site works that out by other code.
@@ -648,7 +714,17 @@ impl Entry {
     }
 
     fn pane(&self, rules: &RuleSet) -> Pane {
-        Pane::of(rules, &self.batch).with_late(self.late).dated(self.dated)
+        Pane::of(rules, &self.batch).dated(self.dated)
+    }
+
+    fn deliver(&self, sources: &mut Sources) {
+        let lines = Lines::new(
+            &self.rules.0,
+            self.batch.records as u64,
+            self.pane(&self.rules.0).counted(&self.rules.0),
+        );
+        let lines = Some(lines.with_flaws(0, self.late.into()));
+        sources.hear(self.tick, Delivery { lines, has_batch: true, ..Delivery::default() });
     }
 
     fn acknowledge(&self, outside: &mut Outside, site: usize, log: LogId) {

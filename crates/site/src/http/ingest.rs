@@ -370,7 +370,7 @@ impl Api {
             input,
             flaws: FlawCounts { rejected: count(rejected), late: count(late), unreadable: count(unreadable) },
             columns,
-            pane: pane.with_late(count(late)),
+            pane,
             delivery,
             excess_weight,
             reply,

@@ -184,7 +184,7 @@ impl Sources {
     }
 
     /// Takes in the requests whose batches are in the sums at `tick`.
-    pub(crate) fn take_in(&mut self, tick: Tick) {
+    fn take_in(&mut self, tick: Tick) {
         let is_due = |it: &Pending| it.tick <= tick || it.tick.since(tick) > MAX_AHEAD_TICKS;
         let (due, later): (VecDeque<_>, _) = std::mem::take(&mut self.pending).into_iter().partition(is_due);
         self.pending = later;

@@ -25,7 +25,8 @@ impl Sources {
         sealed.add_gaps(gaps);
     }
 
-    pub(super) fn seal(&mut self, tick: Tick, rules: &RuleSet) -> (Vec<Vec<Gap>>, SourcesSummary) {
+    /// The same, for a caller that has only the tick and its rules.
+    pub fn seal(&mut self, tick: Tick, rules: &RuleSet) -> (Vec<Vec<Gap>>, SourcesSummary) {
         self.follow(rules);
         self.nameless.weights.cover(tick.since(self.tick));
         self.tick = tick.max(self.tick.min(tick + MAX_AHEAD_TICKS));

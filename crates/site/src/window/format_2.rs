@@ -103,7 +103,6 @@ impl Format2Window {
                 first_batch_from,
             )?,
             last_backdated: 0,
-            lateness: Default::default(),
             absences: Absences::new(&rules),
         })
     }

@@ -3,7 +3,6 @@
 use safezone_protocol::{Span, Tick};
 use safezone_rules::{Batch, GroupKey, Lacking, Rule, RuleSet};
 
-use super::lateness::Offered;
 use super::rows::Rows;
 use super::{Stamp, add, cells};
 
@@ -16,7 +15,6 @@ pub struct Pane {
     pub(super) keyed: Vec<Rows>,
     /// Their date, unless that is their arrival.
     pub(super) dated: Option<Tick>,
-    pub(super) offered: Offered,
     /// One for each required field; or none at all, if only the sums are known.
     pub(super) lacking: Vec<Lacking>,
 }
@@ -63,13 +61,6 @@ impl Pane {
         self
     }
 
-    /// Notes that so many more records came with the batch, and were turned away as late.
-    #[must_use]
-    pub fn with_late(mut self, records: u32) -> Self {
-        self.offered.late += u64::from(records);
-        self
-    }
-
     /// Dates it before its arrival.
     #[must_use]
     pub fn dated(self, dated: Option<Tick>) -> Self {
@@ -84,7 +75,6 @@ impl Pane {
     /// Adds the pane of later records, which was made for the same rules.
     pub fn add(&mut self, other: &Self) {
         add(&mut self.sums, &other.sums);
-        self.offered += other.offered;
         self.lacking.iter_mut().zip(&other.lacking).for_each(|(known, later)| append(known, later));
         self.lacking.extend(other.lacking.iter().skip(self.lacking.len()));
         self.keyed.iter_mut().zip(&other.keyed).for_each(|(rows, more)| rows.append(more));
@@ -116,7 +106,6 @@ impl Pane {
     /// Stops keeping rows once they are beyond `max_bytes`.
     fn sum(rules: &RuleSet, batch: &Batch, max_bytes: usize) -> Self {
         let mut pane = Self { lacking: rules.lacking(batch), ..Self::from(vec![0; rules.pane_keys().len()]) };
-        pane.offered.accepted = batch.input() as u64;
         rules.accumulate(batch, &mut pane.sums);
         for grouping in rules.groupings() {
             pane.keyed.push(Rows::of(grouping, batch, max_bytes.saturating_sub(pane.keyed_bytes())));

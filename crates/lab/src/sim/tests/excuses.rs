@@ -34,6 +34,7 @@ fn no_doubt_outlasts_the_records_that_were_turned_away() {
             // The site is said to have turned records away for only the first second.
             record.refusals.iter_mut().for_each(|it| it.when_ms.end = it.when_ms.start + 1000);
             record.faults.retain(|fault| !matches!(fault.kind, FaultKind::RefusingLate(_)));
+            record.uncounted.clear();
         });
         assert_says(&verdict, "UNCERTAIN (Some(LateRecords)");
     }
