@@ -234,7 +234,10 @@ impl Api {
         }
         let digest = retries::digest(&head.headers)?;
         let first_attempt_age_ms = retries::first_attempt_age_ms(&head.headers)?;
-        let claim = self.claim_of(&head.uri, true)?;
+        let mut claim = self.claim_of(&head.uri, true)?;
+        if let Some(claim) = &mut claim {
+            claim.batch_number = retries::number(&head.headers, retries::BATCH_NUMBER)?;
+        }
         let wishes = claim.as_ref().map(|_| self.wishes());
         let longest_interval_ms = wishes.as_ref().map(|it| it.longest_interval_ms);
         let (counts_lines, series_fields) =

@@ -37,6 +37,7 @@ use crate::shared::Shared;
         audit::audit,
         sources::list,
         sources::heartbeat,
+        sources::progress,
         sources::retire
     )
 )]
@@ -75,6 +76,7 @@ pub fn router(
     let records = Router::new()
         .route("/v1/records", post(ingest::records))
         .route("/v1/sources", delete(sources::retire).put(sources::heartbeat))
+        .route("/v1/sources/progress", get(sources::progress))
         .route_layer(for_real());
     let logs = Router::new().route("/v1/logs", post(ingest::logs)).route_layer(for_real());
     let read = Router::new()

@@ -49,7 +49,7 @@ pub fn first_attempt_age_ms(headers: &HeaderMap) -> Result<Option<u64>, ApiError
     number(headers, FIRST_ATTEMPT_AGE_MS)
 }
 
-fn number<T: FromStr>(headers: &HeaderMap, name: &str) -> Result<Option<T>, ApiError> {
+pub fn number<T: FromStr>(headers: &HeaderMap, name: &str) -> Result<Option<T>, ApiError> {
     let Some(value) = headers.get(name) else { return Ok(None) };
     let number = value.to_str().ok().and_then(|text| text.parse().ok());
     number

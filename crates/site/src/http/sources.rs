@@ -64,13 +64,33 @@ pub(super) struct Named {
 pub(super) async fn retire(State(api): State<Arc<Api>>, uri: Uri) -> Result<StatusCode, ApiError> {
     let Named { source, shipper } =
         Query::try_from_uri(&uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
-    let tick = api.now().tick();
     let intake = &mut *lock(&api.shared.intake);
     let listed = shipper.map_or(Some(source.clone()), |shipper| intake.sources.listed_as(&source, &shipper));
-    let is_known = listed.is_some_and(|name| intake.sources.retire(tick, &name));
+    let is_known = listed.is_some_and(|name| intake.sources.retire(&name));
     let unknown =
         || ApiError::not_found(format!("no source is named {source:?}; GET /v1/sources lists them"));
     is_known.then_some(StatusCode::NO_CONTENT).ok_or_else(unknown)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Process {
+    /// The name of its source.
+    source: String,
+    /// The `shipper` that it gave.
+    shipper: String,
+}
+
+/// How far a process and those that followed it have come. A shipper asks that of the one whose saved state it begins with.
+#[utoipa::path(get, path = "/v1/sources/progress", operation_id = "source_progress", params(Process),
+    responses((status = 200, body = sources::Progress), (status = 404, description = "That process is not known")),
+)]
+pub(super) async fn progress(State(api): State<Arc<Api>>, uri: Uri) -> Result<Json<sources::Progress>, ApiError> {
+    let Process { source, shipper } =
+        Query::try_from_uri(&uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
+    let tick = api.now().tick();
+    let progress = lock(&api.shared.intake).sources.progress(tick, &source, &shipper);
+    progress.map(Json).ok_or_else(|| ApiError::not_found(format!("{source:?} has had no such process lately")))
 }
 
 /// What the site asks of its sources.

@@ -11,7 +11,7 @@ const ROUNDING: f64 = 1e-9;
 /// A stretch that a source has left behind without covering it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Hole {
-    /// The source's id, which may have been retired since.
+    /// The source's id.
     pub source: u64,
     /// It is the ticks after this one.
     pub after: Tick,

@@ -2,12 +2,27 @@
 
 use std::collections::BTreeMap;
 
-use safezone_protocol::Tick;
+use safezone_protocol::{TICK_MS, Tick};
 use safezone_protocol::source_lists::{self, Answer, MAX_SOURCES, Question, SourceState};
+use serde::Serialize;
+use utoipa::ToSchema;
 
-use super::holes::Hole;
-use super::source::{GRACE_TICKS, Source};
+use super::source::{GRACE_TICKS, ProcessId, Source};
 use super::{Sources, State};
+
+/// Of so many retired sources, the last process is remembered.
+const MAX_RETIRED: usize = 1_024;
+
+/// What a shipper that starts needs, to tell whether its saved state is the latest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct Progress {
+    /// The highest `Batch-Number` of that process and of those that have followed it.
+    pub last_batch: Option<u32>,
+    /// How long ago the last of them was heard.
+    pub heard_age_ms: u64,
+    /// Whether that one has ended, or has missed its turn to speak.
+    pub is_silent: bool,
+}
 
 impl Sources {
     /// How each is.
@@ -21,14 +36,21 @@ impl Sources {
         self.held_by(name, Some(shipper)).map(|(listed, _)| listed.clone())
     }
 
-    /// Stops waiting for a source. What it has not covered until now stays a hole. False if there is none of that name.
-    pub fn retire(&mut self, tick: Tick, name: &str) -> bool {
+    /// How far the source has come that a process has spoken for.
+    pub fn progress(&self, tick: Tick, name: &str, shipper: &str) -> Option<Progress> {
+        let process = ProcessId::of(name, shipper);
+        let (_, source) = self.namesakes(name).find(|(_, it)| it.processes().any(|it| it == process))?;
+        let heard_age_ms = tick.since(source.heard) * TICK_MS;
+        Some(Progress { last_batch: source.last_batch, heard_age_ms, is_silent: source.is_silent(tick) })
+    }
+
+    /// Stops waiting for a source, and for what it has not covered, so that it holds no page. False if there is none of that name.
+    pub fn retire(&mut self, name: &str) -> bool {
         let Some(source) = self.by_name.remove(name) else { return false };
         tracing::info!(source = name, "a source has been retired");
-        if source.is_lagging(tick) && source.covered < tick {
-            let Source { id, covered, shares, .. } = source;
-            self.holes.push_back(Hole { source: id, after: covered, through: tick, is_loss: false, shares });
-        }
+        self.holes.retain(|hole| hole.source != source.id);
+        self.retired.extend(source.processes().last());
+        self.retired.drain(..self.retired.len().saturating_sub(MAX_RETIRED));
         self.note_news();
         true
     }
@@ -60,7 +82,7 @@ impl Sources {
                 .get(&name)
                 .is_some_and(|it| it.holder.is_none() || it.heard <= asked + GRACE_TICKS)
             {
-                self.retire(tick, &name);
+                self.retire(&name);
             }
         }
         if self.saving.news > before {

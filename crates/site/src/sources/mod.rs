@@ -26,9 +26,10 @@ use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
 use self::holes::Hole;
+pub use self::listing::Progress;
 pub use self::notice::{Claim, Notice, State};
 pub use self::saved::{FILE, Start};
-use self::source::Source;
+use self::source::{ProcessId, Source};
 use self::transit::Transit;
 use self::turned_away::TurnedAway;
 pub use self::weights::Lines;
@@ -99,6 +100,9 @@ struct Downtime {
 pub struct Sources {
     by_name: BTreeMap<String, Source>,
     last_id: u64,
+    /// The last processes of the sources that have been retired. One that goes on from those has no place to take.
+    #[serde(default)]
+    retired: VecDeque<ProcessId>,
     nameless: Nameless,
     /// The oldest is first.
     holes: VecDeque<Hole>,
@@ -170,6 +174,7 @@ impl Sources {
             let listed = self.enter(claim);
             let source = self.by_name.get_mut(&listed).expect("it has just been entered");
             (id, source.heard, source.site_away_ticks) = (source.id, source.heard.max(claim.sent), 0);
+            source.last_batch = source.last_batch.max(claim.batch_number);
             if let Some((holder, sample)) = source.holder.as_mut().zip(claim.clock) {
                 let transit = holder.transit.get_or_insert(Transit::new(sample));
                 transit.note(sample);
@@ -250,8 +255,9 @@ impl Sources {
             if from < to {
                 source.covered = source.covered.max(if goes_on { from } else { from.min(unsaved_through) });
             }
-            let new_ticks = if is_weighed { to.since(from.max(source.covered)) } else { 0 };
-            source.weights.iter_mut().for_each(|weights| weights.cover(new_ticks));
+            if let Some(weights) = source.weights.as_mut().filter(|_| is_weighed) {
+                weights.cover(to.since(from), to.since(from.max(source.covered)));
+            }
             is_news |= cover(&mut self.holes, source, from, to);
             for metric in &claim.metrics {
                 self.metrics

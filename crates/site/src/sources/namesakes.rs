@@ -1,15 +1,20 @@
 //! Which source a request is of, when several processes give one name.
 //!
 //! Each process gets an entry of its own: `NAME`, `NAME #2` and so on. Two that are heard at the same time stay two sources. One
-//! that began after another's last word is that one's successor, so they become one source, with a hole if they left one.
+//! that began after another's last word may be that one's successor. They then become one source, with a hole if they left one.
+//! A process says whose state it began with. If it does not, it succeeds the smallest, so that no large one goes unmissed.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use safezone_protocol::Tick;
 
-use super::source::{GRACE_TICKS, Holder, Origin, Source};
+use super::source::{GRACE_TICKS, Holder, Origin, ProcessId, Source};
+use super::weights::Weights;
 use super::{Claim, Sources};
+
+/// A state that has missed more restarts than this is not known as its source's.
+const FORMER_PROCESSES: usize = 16;
 
 /// `NAME`, of `NAME #2`.
 fn given_name(listed: &str) -> Option<&str> {
@@ -18,7 +23,7 @@ fn given_name(listed: &str) -> Option<&str> {
 
 impl Sources {
     /// The entries that are listed under a name, with or without a number.
-    fn namesakes(&self, name: &str) -> impl Iterator<Item = (&String, &Source)> {
+    pub(super) fn namesakes(&self, name: &str) -> impl Iterator<Item = (&String, &Source)> {
         let prefix = format!("{name} #");
         let numbered = self.by_name.range::<str, _>((Bound::Excluded(prefix.as_str()), Bound::Unbounded));
         let numbered = numbered.take_while(move |(listed, _)| listed.starts_with(&prefix));
@@ -56,9 +61,12 @@ impl Sources {
             transit: None,
             unsaved_through: Tick(0),
         };
+        let [own, follows] =
+            [&claim.shipper, &claim.follows].map(|it| Some(ProcessId::of(&claim.name, it.as_ref()?)));
+        let was_retired = own.iter().chain(&follows).any(|it| self.retired.contains(it));
         let source = Source {
             holder: Some(holder),
-            origin: Some(Origin { sent: claim.sent, from: claim.from }),
+            origin: (!was_retired).then_some(Origin { sent: claim.sent, from: claim.from, follows }),
             state: super::State::Up,
             every_ticks: claim.every_ticks,
             heard: claim.sent,
@@ -81,39 +89,63 @@ impl Sources {
     /// joined with its predecessor.
     pub(super) fn loser(&self, id: u64) -> u64 {
         let Some((listed, own)) = self.by_name.iter().find(|(_, it)| it.id == id) else { return id };
-        let former = self.siblings(listed).map(|(_, it)| it).filter(|it| is_successor(it, own));
-        former.max_by_key(|it| it.heard).map_or(id, |it| it.id)
+        self.predecessors(listed, own).map(|(_, it)| it).max_by_key(|it| it.heard).map_or(id, |it| it.id)
+    }
+
+    /// The entries that a new one may go on from: that of the process that it follows, or any if that is not known.
+    fn predecessors<'a>(
+        &'a self,
+        listed: &'a str,
+        next: &'a Source,
+    ) -> impl Iterator<Item = (&'a String, &'a Source)> {
+        let is_known = self.siblings(listed).any(|(_, it)| is_followed(it, next));
+        let may_be = move |it: &Source| is_successor(it, next) && (!is_known || is_followed(it, next));
+        self.siblings(listed).filter(move |(_, it)| may_be(it))
     }
 
     /// Joins each silent source with its successor, if it has one.
     pub(super) fn find_successors(&mut self, tick: Tick) {
-        let silent = self
-            .by_name
-            .iter()
-            .filter(|(name, it)| it.is_silent(tick) && self.siblings(name).next().is_some());
-        // A process that has just ended is likelier to be the one that restarted than one that has long been dead.
-        let mut silent = Vec::from_iter(silent.map(|(name, it)| (Reverse(it.heard), name.clone())));
-        silent.sort_unstable();
-        for (_, name) in silent {
-            let Some(former) = self.by_name.get(&name).filter(|it| it.is_silent(tick)) else { continue };
-            let find = |is_so: fn(&Source, &Source) -> bool| {
-                let mut later = self
-                    .siblings(&name)
-                    .filter(|(_, next)| !next.is_silent(tick) || next.heard > former.heard);
-                later.find(|(_, next)| is_so(former, next)).map(|(name, _)| name.clone())
+        let (mut newcomers, mut stragglers) = (BTreeSet::new(), Vec::new());
+        for (name, former) in self.by_name.iter().filter(|(_, it)| it.is_silent(tick)) {
+            for (later, next) in self.siblings(name).filter(|(_, next)| has_outlived(former, next, tick)) {
+                if is_successor(former, next) {
+                    // Those that say whom they follow choose first.
+                    newcomers.insert((!is_followed(former, next), later.clone()));
+                } else if is_straggler(former, next) {
+                    stragglers.push((later.clone(), name.clone()));
+                }
+            }
+        }
+        for (_, name) in newcomers {
+            let Some(next) = self.by_name.get(&name) else { continue };
+            // One that has not been heard since the newcomer began may yet turn out to have ended.
+            let is_open = |it: &Source| match it.is_silent(tick) {
+                true => has_outlived(it, next, tick),
+                false => next.origin.is_some_and(|origin| it.heard <= origin.sent),
             };
-            match (find(is_successor), find(is_straggler)) {
-                (Some(next), _) => self.join(&name, &next),
-                (None, Some(live)) => drop(self.absorb(&live, &name)),
-                (None, None) => {}
+            let open = self.predecessors(&name, next).filter(|(_, it)| is_open(it));
+            let smallest = open.min_by(|(_, a), (_, b)| size(a).total_cmp(&size(b)).then(b.heard.cmp(&a.heard)));
+            if let Some((former, _)) = smallest.filter(|(_, it)| it.is_silent(tick)) {
+                self.join(&former.clone(), &name);
+            }
+        }
+        for (live, dead) in stragglers {
+            let both = self.by_name.get(&dead).zip(self.by_name.get(&live));
+            if both.is_some_and(|(dead, live)| is_straggler(dead, live)) {
+                self.absorb(&live, &dead);
             }
         }
     }
 
     /// The former entry stays, with its name and its weights, and goes on as the next one does.
     fn join(&mut self, former_name: &str, next_name: &str) {
-        let Some(next) = self.absorb(former_name, next_name) else { return };
+        let Some(mut next) = self.absorb(former_name, next_name) else { return };
         let Some(former) = self.by_name.remove(former_name) else { return };
+        if is_followed(&former, &next) {
+            next.last_batch = next.last_batch.max(former.last_batch);
+            next.former_processes.splice(..0, former.processes());
+            next.former_processes.drain(..next.former_processes.len().saturating_sub(FORMER_PROCESSES));
+        }
         // The earlier process did not say which metrics it read, so it may have read these all along.
         if former.metrics.is_empty() {
             self.metrics.extend(next.metrics.iter().map(|metric| (metric.clone(), Tick(0))));
@@ -138,6 +170,20 @@ impl Sources {
         self.note_news();
         Some(dropped)
     }
+}
+
+fn is_followed(former: &Source, next: &Source) -> bool {
+    next.origin.and_then(|it| it.follows).is_some_and(|follows| former.processes().any(|it| it == follows))
+}
+
+fn has_outlived(former: &Source, next: &Source, tick: Tick) -> bool {
+    !next.is_silent(tick) || next.heard > former.heard
+}
+
+/// Its records in a tick. Of one that only the coordinators have named, nothing is known.
+fn size(source: &Source) -> f64 {
+    let weights = source.weights.as_ref();
+    source.holder.as_ref().map_or(0.0, |_| weights.map_or(f64::INFINITY, Weights::records_per_tick))
 }
 
 fn is_successor(former: &Source, next: &Source) -> bool {

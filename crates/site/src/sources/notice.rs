@@ -36,6 +36,8 @@ pub struct Notice {
     clock_ms: Option<u64>,
     /// With `source`: what tells this process from others of that name.
     shipper: Option<String>,
+    /// With `shipper`: that of the process whose saved state this one began with. It takes that one's place, and no other's.
+    follows: Option<String>,
     /// With `source`: its earlier name.
     replaces: Option<String>,
     /// With `state=stopping`: it may not come back, so it is retired after `unseen_for`.
@@ -64,7 +66,10 @@ pub enum State {
 pub struct Claim {
     pub(super) name: String,
     pub(super) shipper: Option<String>,
+    pub(super) follows: Option<String>,
     pub(super) replaces: Option<String>,
+    /// Its `Batch-Number`, if it has one.
+    pub batch_number: Option<u32>,
     pub(super) metrics: Vec<String>,
     pub(super) every_ticks: u64,
     pub(super) state: State,
@@ -139,7 +144,9 @@ impl Notice {
             sent: Tick::at(sent_ms),
             name: self.source,
             shipper: self.shipper,
+            follows: self.follows,
             replaces: self.replaces,
+            batch_number: None,
             metrics: self.metrics,
             state: self.state,
         }

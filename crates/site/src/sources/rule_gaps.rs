@@ -28,7 +28,7 @@ impl Sources {
     /// The same, for a caller that has only the tick and its rules.
     pub fn seal(&mut self, tick: Tick, rules: &RuleSet) -> (Vec<Vec<Gap>>, SourcesSummary) {
         self.follow(rules);
-        self.nameless.weights.cover(tick.since(self.tick));
+        self.nameless.weights.cover(tick.since(self.tick), tick.since(self.tick));
         self.tick = tick.max(self.tick.min(tick + MAX_AHEAD_TICKS));
         // Shares are taken before a backlog comes in, as they were when the sources fell behind.
         rules.rules().iter().for_each(|rule| self.weigh(rules, rule, tick));
@@ -211,7 +211,7 @@ impl Sources {
         if is_news {
             self.note_news();
         }
-        expired.iter().for_each(|name| _ = self.retire(tick, name));
+        expired.iter().for_each(|name| _ = self.retire(name));
     }
 
     fn summary(&self, tick: Tick, rules: &RuleSet) -> SourcesSummary {

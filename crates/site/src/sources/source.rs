@@ -3,6 +3,7 @@
 use safezone_protocol::source_lists::SourceState;
 use safezone_protocol::{TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::State;
 use super::transit::Transit;
@@ -30,6 +31,12 @@ pub(super) struct Source {
     pub holder: Option<Holder>,
     /// How it began, while it may yet turn out to be a namesake's successor.
     pub origin: Option<Origin>,
+    /// The last few processes that spoke for it before that one, each of which went on from the one before.
+    #[serde(default)]
+    pub former_processes: Vec<ProcessId>,
+    /// The `Batch-Number` of the last batch that any of them has sent.
+    #[serde(default)]
+    pub last_batch: Option<u32>,
     pub metrics: Vec<String>,
     /// With none, it is not known which records are its own, so it counts as all of them.
     pub weights: Option<Weights>,
@@ -59,6 +66,19 @@ pub(super) struct Origin {
     pub sent: Tick,
     /// Where its interval began, if it said.
     pub from: Option<Tick>,
+    /// The process whose state it began with, if it said.
+    #[serde(default)]
+    pub follows: Option<ProcessId>,
+}
+
+/// A hash of a `shipper`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ProcessId(u64);
+
+impl ProcessId {
+    pub fn of(name: &str, shipper: &str) -> Self {
+        Self(xxh3_64_with_seed(shipper.as_bytes(), xxh3_64(name.as_bytes())))
+    }
 }
 
 impl Source {
@@ -74,6 +94,8 @@ impl Source {
             is_leaving: false,
             holder: None,
             origin: None,
+            former_processes: Vec::new(),
+            last_batch: None,
             metrics: Vec::new(),
             weights: None,
             shares: Shares::new(),
@@ -98,6 +120,12 @@ impl Source {
 
     pub fn is_held_by(&self, name: &str, shipper: Option<&str>) -> bool {
         self.holder.as_ref().is_some_and(|it| it.name == name && it.shipper.as_deref() == shipper)
+    }
+
+    /// Those that have spoken for it, the latest last.
+    pub fn processes(&self) -> impl Iterator<Item = ProcessId> {
+        let own = self.holder.as_ref().and_then(|it| Some(ProcessId::of(&it.name, it.shipper.as_ref()?)));
+        self.former_processes.iter().copied().chain(own)
     }
 
     pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {

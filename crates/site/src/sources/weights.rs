@@ -10,6 +10,9 @@ use super::tally::Tally;
 /// All of a source's records are counted over this long, for a rule that has none of its own to go by.
 const ALL_RECORDS_TICKS: u64 = 6_000;
 
+/// What a source has brought lately is counted over one or two spans of this length, or over its last batch if that is longer.
+const RECENT_TICKS: u64 = 50;
+
 /// What a batch held. Each record counts by its weight.
 #[derive(Clone, Debug, Default)]
 pub struct Lines {
@@ -48,29 +51,62 @@ impl Lines {
     }
 }
 
-/// A source's records in the last window that it has covered. Holes take no part of that window.
+/// A source's records in the last window that it has covered, and lately. Holes take no part of either.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Weights {
     covered_ticks: u64,
-    all: Tally,
-    by_rule: BTreeMap<u64, Tally>,
+    /// The lengths of the last two spans.
+    #[serde(default)]
+    recent_ticks: [u64; 2],
+    all: Count,
+    by_rule: BTreeMap<u64, Count>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Count {
+    #[serde(flatten)]
+    window: Tally,
+    /// In the last two spans.
+    #[serde(default)]
+    recent: [u64; 2],
+}
+
+/// Some records in the window, and in each tick lately.
+type Measure = [f64; 2];
+
+impl Count {
+    fn new(window_ticks: u64) -> Self {
+        Self { window: Tally::new(window_ticks), recent: [0; 2] }
+    }
+
+    fn add(&mut self, place: u64, count: u64) {
+        self.window.add(place, count);
+        self.recent[1] = self.recent[1].saturating_add(count);
+    }
 }
 
 impl Default for Weights {
     fn default() -> Self {
-        Self { covered_ticks: 0, all: Tally::new(ALL_RECORDS_TICKS), by_rule: BTreeMap::new() }
+        let all = Count::new(ALL_RECORDS_TICKS);
+        Self { covered_ticks: 0, recent_ticks: [0; 2], all, by_rule: BTreeMap::new() }
     }
 }
 
 impl Weights {
-    pub fn cover(&mut self, ticks: u64) {
-        self.covered_ticks = self.covered_ticks.saturating_add(ticks);
+    /// A request stands for so many ticks, of which `new_ticks` had not been covered.
+    pub fn cover(&mut self, ticks: u64, new_ticks: u64) {
+        if ticks > 0 && self.recent_ticks[1] >= RECENT_TICKS {
+            let counts = self.by_rule.values_mut().chain([&mut self.all]).map(|it| &mut it.recent);
+            counts.chain([&mut self.recent_ticks]).for_each(|spans| *spans = [spans[1], 0]);
+        }
+        self.recent_ticks[1] = self.recent_ticks[1].saturating_add(ticks);
+        self.covered_ticks = self.covered_ticks.saturating_add(new_ticks);
     }
 
     pub fn add(&mut self, lines: &Lines) {
         self.all.add(self.covered_ticks, lines.accepted);
         for &(rule, window, count) in &lines.by_rule {
-            self.by_rule.entry(rule).or_insert_with(|| Tally::new(window)).add(self.covered_ticks, count);
+            self.by_rule.entry(rule).or_insert_with(|| Count::new(window)).add(self.covered_ticks, count);
         }
     }
 
@@ -79,17 +115,19 @@ impl Weights {
     }
 
     pub fn has_records(&self) -> bool {
-        self.all.at(self.covered_ticks) > 0.0
+        self.all.window.at(self.covered_ticks) > 0.0
     }
 
     pub fn records_per_tick(&self) -> f64 {
-        self.all.rate_at(self.covered_ticks)
+        self.all.window.rate_at(self.covered_ticks)
     }
 
     /// Its records for the rule if it has sent a batch under that, all of its records, and itself as one source.
-    fn measures(&self, rule: &Rule) -> [Option<f64>; 3] {
-        let own = self.by_rule.get(&rule.sums_fingerprint).map(|it| it.at(self.covered_ticks));
-        [own, Some(self.all.at(self.covered_ticks)), Some(1.0)]
+    fn measures(&self, rule: &Rule) -> [Option<Measure>; 3] {
+        let sum = |spans: [u64; 2]| spans[0] as f64 + spans[1] as f64;
+        let ticks = sum(self.recent_ticks).max(RECENT_TICKS as f64);
+        let measure = |it: &Count| [it.window.at(self.covered_ticks), sum(it.recent) / ticks];
+        [self.by_rule.get(&rule.sums_fingerprint).map(measure), Some(measure(&self.all)), Some([1.0; 2])]
     }
 }
 
@@ -106,9 +144,9 @@ pub(super) type Feeder<'a> = (&'a Weights, &'a [String]);
 /// read a metric are also weighed among themselves, and a source has the greatest of its shares.
 pub(super) struct Scale<'a> {
     rule: &'a Rule,
-    of_all: [f64; 3],
+    of_all: [Measure; 3],
     /// For each metric that the rule names. `None` stands for the sources that read none, if the rule names their records.
-    by_metric: BTreeMap<Option<&'a str>, [f64; 3]>,
+    by_metric: BTreeMap<Option<&'a str>, [Measure; 3]>,
 }
 
 fn metrics_of(metrics: &[String]) -> impl Iterator<Item = Option<&str>> {
@@ -117,11 +155,12 @@ fn metrics_of(metrics: &[String]) -> impl Iterator<Item = Option<&str>> {
 
 impl<'a> Scale<'a> {
     pub fn new(rules: &RuleSet, rule: &'a Rule, feeders: impl Iterator<Item = Feeder<'a>>) -> Self {
-        let (mut of_all, mut by_metric) = ([0.0; 3], BTreeMap::new());
+        let (mut of_all, mut by_metric) = ([[0.0; 2]; 3], BTreeMap::new());
         for (weights, metrics) in feeders {
             let measures = weights.measures(rule);
-            let add = |totals: &mut [f64; 3]| {
-                totals.iter_mut().zip(measures).for_each(|(total, more)| *total += more.unwrap_or(0.0));
+            let add = |totals: &mut [Measure; 3]| {
+                let more = measures.into_iter().flat_map(Option::unwrap_or_default);
+                totals.as_flattened_mut().iter_mut().zip(more).for_each(|(total, more)| *total += more);
             };
             add(&mut of_all);
             metrics_of(metrics).for_each(|metric| add(by_metric.entry(metric).or_default()));
@@ -130,14 +169,17 @@ impl<'a> Scale<'a> {
         Self { rule, of_all, by_metric }
     }
 
-    /// By the rule's own records; or if there are none, by all records; or else in equal parts.
+    /// By the rule's own records; or if there are none, by all records; or else in equal parts. It is the greater of its
+    /// shares of the window and of the last seconds, since a server that has just got its traffic has little of the window.
     pub fn share(&self, (weights, metrics): Feeder<'_>) -> f64 {
         let measures = weights.measures(self.rule);
-        let among = |totals: &[f64; 3]| {
-            let mut shares = measures.iter().zip(totals).filter(|(_, total)| **total > 0.0);
-            shares.find_map(|(own, total)| Some((*own)? / total)).unwrap_or(1.0)
+        let among = |totals: &[Measure; 3]| {
+            let mut shares = measures.iter().zip(totals).filter(|(_, total)| total[0] > 0.0);
+            // With no recent records the second is NaN, which `max` passes over.
+            let greater = |own: Measure, total: &Measure| (own[0] / total[0]).max(own[1] / total[1]);
+            shares.find_map(|(own, total)| Some(greater((*own)?, total))).unwrap_or(1.0)
         };
-        let has_own = measures[0].is_some() && self.of_all[0] > 0.0;
+        let has_own = measures[0].is_some() && self.of_all[0][0] > 0.0;
         let overall = (has_own || self.by_metric.is_empty()).then(|| among(&self.of_all));
         let own_metrics = metrics_of(metrics).filter_map(|metric| self.by_metric.get(&metric));
         own_metrics.map(among).chain(overall).fold(0.0, f64::max)

@@ -70,7 +70,7 @@ fn the_leader_follows_a_list_of_several_pages_on_a_lossy_link_and_asks_nothing_w
         link.serve(&mut rig, 10, servers);
         assert_eq!(link.questions, asked);
     }
-    (0..20).for_each(|n| assert!(rig.sources.retire(rig.tick, &format!("web-{n}"))));
+    (0..20).for_each(|n| assert!(rig.sources.retire(&format!("web-{n}"))));
     link.serve(&mut rig, 10, 20..310);
     link.assert_same_as(&rig);
 }

@@ -148,6 +148,35 @@ fn a_server_that_was_drained_for_a_window_has_no_share() {
 }
 
 #[test]
+fn a_server_that_has_only_just_got_half_of_the_traffic_is_waited_for_and_one_with_a_tenth_is_not() {
+    // It is new, or has been idle, or has had only a load balancer's checks.
+    for (before, (after, is_safe)) in
+        [None, Some(0), Some(1)].into_iter().flat_map(|it| [(it, (100, false)), (it, (10, true))])
+    {
+        let mut rig = Rig::new(&COUNT.replace("1m", "10m"));
+        rig.run(620, |rig| {
+            rig.send("old", 100);
+            before.into_iter().for_each(|records| rig.send("new", records));
+        });
+        rig.run(5, |rig| [("old", 100), ("new", after)].into_iter().for_each(|(name, n)| rig.send(name, n)));
+        rig.run(10, |rig| rig.send("old", 100));
+        assert_eq!(rig.is_safe(), is_safe, "from {before:?} to {after}");
+    }
+}
+
+#[test]
+fn a_source_that_is_retired_leaves_no_gap_that_could_hold_a_page() {
+    let mut rig = Rig::new(COUNT);
+    rig.serve(70, 0..3);
+    rig.serve(5, 2..3);
+    rig.serve(5, 0..3);
+    rig.serve(10, 1..3);
+    assert!(rig.sources.retire("web-0"));
+    rig.serve(1, 1..3);
+    assert_near(rig.lacks(), 5.0 / 3.0);
+}
+
+#[test]
 fn a_source_within_the_tolerance_expires_and_any_other_is_waited_for() {
     for (dead, is_kept) in [(1, false), (5, true)] {
         let mut rig = Rig::new(&format!("source_expiry = '90s'\n{COUNT}"));
@@ -176,7 +205,7 @@ fn a_retired_servers_hole_stays_as_small_for_a_rule_that_is_added_later() {
     let mut rig = Rig::new(COUNT);
     rig.serve(70, 0..10);
     rig.serve(10, 1..10);
-    assert!(rig.sources.retire(rig.tick, "web-0"));
+    assert!(rig.sources.retire("web-0"));
     rig.rules = RuleSet::parse(&COUNT.replace("1m", "2m")).unwrap();
     rig.serve(1, 1..10);
     assert!(rig.gaps[0].is_empty(), "{:?}", rig.gaps);
@@ -265,7 +294,7 @@ fn a_backlog_fills_its_hole_batch_by_batch() {
     rig.serve(70, 0..2);
     rig.serve(19, 1..2);
     for behind in [20, 18, 16, 14, 12, 10] {
-        rig.send("web-1", 0);
+        rig.send("web-1", 10);
         rig.request(
             &format!("source=web-0&every_ms=1000&from_age_ms={behind}000&to_age_ms={}000", behind - 2),
             Some(rig.lines(20)),

@@ -115,3 +115,52 @@ fn scrapers_that_begin_to_name_their_metrics_at_an_upgrade_leave_no_short_log() 
     });
     assert!(rig.gaps[0].is_empty(), "{:?}", rig.gaps);
 }
+
+impl Rig {
+    /// `large` has nine tenths of the records, and dies. `small` is killed so long before or after that.
+    fn after_two_clones_have_died(small_outlives_s: i64) -> Self {
+        let mut rig = Self::new(COUNT);
+        for second in 0..80 {
+            rig.run(1, |rig| {
+                let alive = [("large", 90, 70), ("small", 10, 70 + small_outlives_s)];
+                for (shipper, records, _) in alive.into_iter().filter(|(.., until)| second < *until) {
+                    rig.send(&format!("web&shipper={shipper}"), records);
+                }
+            });
+        }
+        rig
+    }
+}
+
+#[test]
+fn a_small_clone_that_restarts_never_takes_the_place_of_a_large_dead_one() {
+    for follows in ["", "&follows=small", "&follows=unheard"] {
+        for small_outlives_s in [10, 5, -5] {
+            let mut rig = Rig::after_two_clones_have_died(small_outlives_s);
+            for _ in 0..10 {
+                rig.clones(1, &[&format!("new{follows}")]);
+                assert!(!rig.is_safe(), "{follows} {small_outlives_s}");
+            }
+            let states = ["web", "web #2"].map(|name| rig.state(name));
+            assert_eq!(states, [SourceState::Awaited, SourceState::Up].map(Some));
+            assert_eq!(rig.names().len(), 2);
+        }
+    }
+}
+
+#[test]
+fn a_large_clone_that_says_whom_it_follows_gets_its_own_place_back_also_from_an_older_state() {
+    let mut rig = Rig::after_two_clones_have_died(5);
+    for process in ["second&follows=large", "third&follows=second", "fourth&follows=large"] {
+        rig.clones(5, &[process]);
+        assert_eq!((rig.names().len(), rig.state("web #2")), (2, Some(SourceState::Tolerated)), "{process}");
+        rig.restart(0);
+    }
+}
+
+#[test]
+fn a_clone_of_a_live_server_takes_no_dead_ones_place() {
+    let mut rig = Rig::after_two_clones_have_died(10);
+    rig.clones(20, &["small", "clone&follows=small"]);
+    assert_eq!((rig.names().len(), rig.is_safe()), (3, false));
+}
