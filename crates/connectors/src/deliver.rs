@@ -7,15 +7,12 @@ use anyhow::Context;
 use bytes::Bytes;
 use reqwest::StatusCode;
 use safezone_ingest::{Format, Problem, whole_records_len};
-use safezone_net::ClientError;
+use safezone_net::{Client, ClientError};
 use serde::Deserialize;
-use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::shipper::{Notice, Shipper};
+use crate::shipper::{Notice, Shipper, read};
 
-const RETRY: Duration = Duration::from_millis(500);
-const MAX_ANSWER_BYTES: usize = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A body of this size is not split for being slow.
 const SMALL_BYTES: usize = 16 << 10;
@@ -144,29 +141,26 @@ impl Shipper {
     async fn send(&mut self, part: &mut Part<'_>, notice: Notice, records: Bytes) -> anyhow::Result<Reply> {
         loop {
             let (sent, sent_ms) = (Instant::now(), self.clock.now_ms());
-            let mut request = self
-                .site
-                .post(&format!("/v1/records?{}&{}", part.parameters, self.query(notice)))
-                .timeout(ANSWER_TIMEOUT)
-                .header("Content-Type", Format::LOG_TYPE)
-                .header("Idempotency-Key", &part.key)
-                .header("Batch-Number", part.number)
-                .header("Batch-Digest", part.digest);
-            if let Some(first_ms) = part.in_doubt_ms {
-                request = request.header("First-Attempt-Age-Ms", sent_ms.saturating_sub(first_ms));
-            }
-            let error = match self.site.send(request.body(records.clone())).await {
+            let path = format!("/v1/records?{}&{}", part.parameters, self.query(notice));
+            let request = |site: &Client| {
+                let age = part.in_doubt_ms.map(|first_ms| sent_ms.saturating_sub(first_ms));
+                age.into_iter()
+                    .fold(site.post(&path), |request, age_ms| request.header("First-Attempt-Age-Ms", age_ms))
+                    .header("Content-Type", Format::LOG_TYPE)
+                    .header("Idempotency-Key", &part.key)
+                    .header("Batch-Number", part.number)
+                    .header("Batch-Digest", part.digest)
+                    .body(records.clone())
+            };
+            let error = match self.call(ANSWER_TIMEOUT, request).await {
                 Ok(response) => {
-                    let answer =
-                        safezone_net::read_within(response, MAX_ANSWER_BYTES).await.unwrap_or_default();
-                    if let Ok(answer) = serde_json::from_slice(&answer) {
+                    if let Some(answer) = read(response).await {
                         self.note_outcome(None);
                         return Ok(Reply::Taken(answer));
                     }
                     // Only the answer tells whether it was these lines that the site took, or an empty body.
                     part.in_doubt_ms.get_or_insert(sent_ms);
-                    self.note_outcome(Some("the answer is cut short, or is not a site's".into()));
-                    sleep(RETRY).await;
+                    self.back_off("the answer is cut short, or is not a site's".into()).await;
                     continue;
                 }
                 Err(error) => error,
@@ -187,11 +181,10 @@ impl Shipper {
                 ClientError::Unreachable { source, .. } if source.is_connect() => {}
                 _ => _ = part.in_doubt_ms.get_or_insert(sent_ms),
             }
-            self.note_outcome(Some(error.to_string()));
+            self.back_off(error.to_string()).await;
             if sent.elapsed() >= ANSWER_TIMEOUT && records.len() > SMALL_BYTES {
                 return Ok(Reply::TooSlow);
             }
-            sleep(RETRY).await;
         }
     }
 }

@@ -3,13 +3,20 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use safezone_net::{Client, ClientArgs};
+use reqwest::{RequestBuilder, Response, StatusCode};
+use safezone_net::{Client, ClientArgs, ClientError};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
-use crate::clock::Clock;
+use crate::clock::{BATCH_MS, Clock};
 
 const MAX_NAME_BYTES: usize = 256;
 /// How long a connector tries to finish its work once it is told to stop.
 pub const FAREWELL: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(500);
+/// How long a member of a pair has to answer before the other is tried. It doubles each time that both have failed.
+const MEMBER_TIMEOUT: Duration = Duration::from_millis(1_500);
+const MAX_ANSWER_BYTES: usize = 1 << 20;
 
 /// The flags that both connectors have.
 #[derive(Clone, Debug, clap::Args)]
@@ -53,20 +60,37 @@ impl Notice {
     }
 }
 
+/// The site has later batches than a saved state knows of.
+pub struct Outrun {
+    pub last_batch: u32,
+    /// When the last of them can have been sent. None if their sender is still running, so that this is its clone.
+    pub until_ms: Option<u64>,
+}
+
 pub struct Shipper {
-    pub site: Client,
+    /// The site's addresses. The first is in use.
+    members: Vec<Client>,
+    /// How many calls in a row have had no answer.
+    failures: u32,
     pub clock: Clock,
     pub name: String,
     /// The name that it had before, until the site has heard of that.
     pub replaces: Option<String>,
     /// Tells this process from any other holder of its name.
     pub id: u64,
+    /// The id of the process that saved the state which this one began with.
+    follows: Option<u64>,
     /// How often it speaks, and by how much its coverage trails.
     pub every_ms: u64,
     pub metrics: Vec<String>,
     /// The largest body that the site is known to take.
     pub max_bytes: usize,
     complaint: Option<String>,
+}
+
+/// None if the answer is cut short, or is not a site's.
+pub async fn read<T: DeserializeOwned>(response: Response) -> Option<T> {
+    serde_json::from_slice(&safezone_net::read_within(response, MAX_ANSWER_BYTES).await.ok()?).ok()
 }
 
 pub fn host_name() -> String {
@@ -81,9 +105,71 @@ impl Shipper {
         let usual = || format!("{host} {}", &reads[reads.ceil_char_boundary(excess)..]);
         let name = args.name.clone().unwrap_or_else(usual);
         ensure!((1..=MAX_NAME_BYTES).contains(&name.len()), "give a --name of 1 to {MAX_NAME_BYTES} bytes");
-        let (site, id, max_bytes) = (args.site.client()?, rand::random(), usize::MAX);
-        let (replaces, every_ms, metrics, complaint) = Default::default();
-        Ok(Self { site, clock, name, replaces, id, every_ms, metrics, max_bytes, complaint })
+        let member = |url: &str| ClientArgs { url: url.trim().into(), ..args.site.clone() }.client();
+        let members = args.site.url.split(',').map(member).collect::<anyhow::Result<_>>()?;
+        tracing::info!(source = name, site = args.site.url, "starting");
+        let (id, max_bytes) = (rand::random(), usize::MAX);
+        let (failures, replaces, follows, every_ms, metrics, complaint) = Default::default();
+        Ok(Self { members, failures, clock, name, replaces, id, follows, every_ms, metrics, max_bytes, complaint })
+    }
+
+    /// Makes one request. If that gets no answer, the next goes to the site's other address.
+    pub async fn call(
+        &mut self,
+        timeout: Duration,
+        request: impl FnOnce(&Client) -> RequestBuilder,
+    ) -> Result<Response, ClientError> {
+        let brief = (self.members.len() > 1).then(|| MEMBER_TIMEOUT * (1 << (self.failures / 2).min(8)));
+        let site = &self.members[0];
+        let outcome = site.send(request(site).timeout(timeout.min(brief.unwrap_or(timeout)))).await;
+        match &outcome {
+            Err(ClientError::Refused { status, .. }) if status.is_client_error() => self.failures = 0,
+            Ok(_) => self.failures = 0,
+            Err(_) => {
+                self.failures += 1;
+                self.members.rotate_left(1);
+            }
+        }
+        outcome
+    }
+
+    /// Logs a failure, and waits unless there is another address to try.
+    pub async fn back_off(&mut self, complaint: String) {
+        self.note_outcome(Some(complaint));
+        if (self.failures as usize).is_multiple_of(self.members.len()) {
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    /// Goes on from the process that saved a state, whose `last_batch` had this number. If the site has later ones, the state
+    /// is an old copy, and what it has yet to send has been counted.
+    pub async fn resume(&mut self, process: Option<u64>, last_batch: u32) -> Option<Outrun> {
+        #[derive(Deserialize)]
+        struct Progress {
+            last_batch: u32,
+            heard_age_ms: u64,
+            is_silent: bool,
+        }
+        self.follows = process;
+        let name = String::from_iter(form_urlencoded::byte_serialize(self.name.as_bytes()));
+        let (path, began_ms) = (format!("/v1/sources/progress?source={name}&shipper={}", process?), self.clock.now_ms());
+        loop {
+            let progress = match self.call(FAREWELL, |site| site.get(&path)).await {
+                Ok(response) => read::<Progress>(response).await.filter(|it| it.last_batch > last_batch)?,
+                Err(ClientError::Refused { status, .. })
+                    if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => return None,
+                Err(error) => {
+                    self.back_off(error.to_string()).await;
+                    continue;
+                }
+            };
+            let heard_ms = self.clock.now_ms().saturating_sub(progress.heard_age_ms);
+            if progress.is_silent || heard_ms > began_ms + BATCH_MS {
+                tracing::warn!("--state is an old copy, or a clone's; skipping what the site has had since");
+                return Some(Outrun { last_batch: progress.last_batch, until_ms: progress.is_silent.then_some(heard_ms) });
+            }
+            tokio::time::sleep(RETRY).await;
+        }
     }
 
     /// The parameters of one attempt. Times travel as ages, so the two machines' clocks need not agree.
@@ -101,6 +187,7 @@ impl Shipper {
             .extend_pairs(
                 [("shipper", self.id), ("every_ms", self.every_ms)].map(|(k, n)| (k, n.to_string())),
             )
+            .extend_pairs(self.follows.map(|it| ("follows", it.to_string())))
             .extend_pairs([("from_age_ms", age(notice.from_ms)), ("to_age_ms", age(notice.to_ms))])
             .append_pair("clock_ms", &now_ms.to_string())
             .extend_pairs(notice.lost_since_ms.map(|since_ms| ("gap_ms", age(since_ms))))
@@ -112,8 +199,8 @@ impl Shipper {
 
     /// Makes one attempt to say it with no batch. A site that hears nothing has a hole, which is the safe side.
     pub async fn say(&mut self, notice: Notice) -> bool {
-        let request = self.site.put(&format!("/v1/sources?{}", self.query(notice))).timeout(FAREWELL);
-        let error = self.site.send(request).await.err();
+        let path = format!("/v1/sources?{}", self.query(notice));
+        let error = self.call(FAREWELL, |site| site.put(&path)).await.err();
         self.note_outcome(error.as_ref().map(ToString::to_string));
         error.is_none()
     }

@@ -79,10 +79,9 @@ pub async fn run(args: &ScrapeArgs) -> anyhow::Result<()> {
     let shutdown = safezone_net::daemon_shutdown_signal();
     let stop = safezone_net::or_restart_signal(&shutdown);
     let mut scraper = Scraper::new(args)?;
-    tracing::info!(source = scraper.shipper.name, site = scraper.shipper.site.url(), "scraping");
     tokio::select! {
         done = async {
-            scraper.send(true).await?;
+            scraper.resume().await?;
             let mut due = Instant::now();
             while stop.run_until_cancelled(sleep_until(due.into())).await.is_some() {
                 // The site waits for the interval that a batch states, so a longer one begins with the batch after.
@@ -112,6 +111,8 @@ struct State {
     backlog: Option<Backlog>,
     stream: u64,
     number: u32,
+    /// The id of the process that saved it.
+    process: Option<u64>,
 }
 
 impl State {
@@ -154,7 +155,7 @@ impl<'a> Scraper<'a> {
         let load =
             |path| State::load(path).with_context(|| format!("cannot keep --state {}", path.display()));
         let (saved, _lock) = args.state.as_deref().map(load).transpose()?.unzip();
-        let fresh = || State { target, stream: rand::random(), ..State::default() };
+        let fresh = || State { target, ..State::default() };
         let state = saved.flatten().filter(|saved| saved.target == target).unwrap_or_else(fresh);
         // A query may hold a secret, and a name is shown to on-call.
         let query = url.query().map_or(String::new(), |it| format!("?{:x}", xxh3_64(it.as_bytes())));
@@ -181,6 +182,19 @@ impl<'a> Scraper<'a> {
         })
     }
 
+    /// Sends the saved backlog. The counters of an old copy of the state are not compared with, so its absence is a hole.
+    async fn resume(&mut self) -> anyhow::Result<()> {
+        let State { backlog, number, process, counters, .. } = &mut self.state;
+        let last_batch = backlog.iter().flat_map(Backlog::batches).fold(*number, |it, _| it.wrapping_add(1));
+        if let Some(outrun) = self.shipper.resume(*process, last_batch).await {
+            (*backlog, *number, *counters) = (None, outrun.last_batch, Counters::default());
+        }
+        self.send(true).await?;
+        // A saved stream may be in a copy of the state too.
+        self.state.stream = rand::random();
+        Ok(())
+    }
+
     async fn step(&mut self) -> anyhow::Result<()> {
         let began_ms = self.shipper.clock.now_ms();
         let unasked_ms = began_ms.saturating_sub(std::mem::replace(&mut self.asked_ms, began_ms));
@@ -202,6 +216,7 @@ impl<'a> Scraper<'a> {
         // A reset that is seen at once loses no more than it does in Prometheus, and is no hole.
         backlog.has_reset &= was_away;
         (self.state.backlog, self.state.clock) = (Some(backlog), self.shipper.clock.renewed());
+        self.state.process = Some(self.shipper.id);
         if let Some(path) = &self.args.state {
             let bytes = postcard::to_extend(&self.state, FORMAT.to_vec())?;
             files::replace(path, &bytes)
@@ -252,10 +267,6 @@ impl<'a> Scraper<'a> {
                 Delivery::Overtaken if !is_resumed => (self.state.stream, self.shipper.id) = rand::random(),
                 Delivery::Overtaken | Delivery::Skipped => {}
             }
-        }
-        // A saved stream may be in a copy of the state too.
-        if is_resumed {
-            self.state.stream = rand::random();
         }
         Ok(())
     }

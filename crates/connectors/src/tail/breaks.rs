@@ -28,7 +28,7 @@ pub enum Doubt {
 /// The last lines that were chosen, from whichever file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recent {
-    unix_ms: Option<i64>,
+    pub unix_ms: Option<i64>,
     lines: VecDeque<u32>,
 }
 
@@ -110,6 +110,10 @@ impl Recent {
             Doubt::Repeating { .. } => true,
         }
     }
+}
+
+pub fn time_at_start(lines: &[u8], format: &LogFormat) -> Option<i64> {
+    split(lines).take(DATING_LINES).find_map(|line| format.unix_ms_of(line))
 }
 
 pub fn time_at_end(lines: &[u8], format: &LogFormat) -> Option<i64> {

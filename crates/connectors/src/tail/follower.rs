@@ -19,10 +19,12 @@ use super::state::State;
 use super::timeline::{Loss, Round, Timeline};
 use crate::clock::BATCH_MS;
 use crate::deliver::Batch;
-use crate::shipper::Notice;
+use crate::shipper::{Notice, Outrun};
 
 /// An idle `tail` saves this often when it last looked, since a backlog is dated from then.
 const SAVE_MS: u64 = 5_000;
+/// While an old log is being sent, the others are read this often.
+const OLD_LOGS_TURN_MS: u64 = 100;
 
 pub struct Follower {
     args: TailArgs,
@@ -135,11 +137,9 @@ impl Follower {
         self.failure = None;
         let mut readable = Vec::new();
         for index in 0..self.chains.len() {
-            let (before, rest) = self.chains.split_at_mut(index);
-            let (chain, after) = rest.split_first_mut().expect("the index is a chain's");
-            let is_anothers = |path: &Path, file: &Source, is_a_log| {
-                before.iter().chain(&*after).any(|it| it.claims(path, file, is_a_log))
-            };
+            let (chain, others) = one_and_others(&mut self.chains, index);
+            let is_anothers =
+                |path: &Path, file: &Source, is_a_log| others.clone().any(|it| it.claims(path, file, is_a_log));
             match chain.survey(&is_anothers).and_then(|()| chain.retire_quiet_files()) {
                 Ok(()) => readable.push(index),
                 Err(error) => self.failure = Some(cannot_read(&chain.log, error)),
@@ -178,6 +178,18 @@ impl Follower {
         }
         self.state.in_flight = None;
         self.chains.iter_mut().for_each(Chain::advance);
+    }
+
+    /// The state is older than what the site has. Only their times tell which lines that is, so without times it may be all.
+    pub fn pass_over(&mut self, outrun: &Outrun) {
+        self.advance(true);
+        let has_times = self.chains.iter().all(|it| it.latest_ms().is_some() || it.is_empty());
+        let State { number, timeline, clock, .. } = &mut self.state;
+        *number = outrun.last_batch;
+        if let Some(until_ms) = outrun.until_ms {
+            timeline.lose_until(until_ms, Loss::Moment);
+            timeline.sent_until_ms = timeline.covered_ms.max((!has_times).then(|| clock.now_ms()));
+        }
     }
 
     /// Goes on as another shipper would, because the site has other batches from this one.
@@ -231,9 +243,41 @@ impl Follower {
         Ok(lines)
     }
 
-    /// Takes the oldest lines of the chains with these indices, as long as they are within one batch's time.
+    /// Chooses a batch from the chains with these indices. Old logs that have been put among them hold up no other.
     fn choose(&mut self, now_ms: u64, indices: &[usize]) -> io::Result<Vec<u8>> {
-        let (is_whole, spool_file) = (self.failure.is_none() && self.has_log(), self.spool_file());
+        let (mut live, mut old) = (Vec::new(), None);
+        for &index in indices.iter() {
+            let (chain, others) = one_and_others(&mut self.chains, index);
+            match if self.logs.pattern.is_some() { chain.sift(others)? } else { None } {
+                Some(unix_ms) => old = Some((index, self.state.clock.of_unix_ms(unix_ms.max(0).cast_unsigned()))),
+                None => live.push(index),
+            }
+        }
+        let is_due = old.is_none() || now_ms >= self.state.timeline.looked_ms + OLD_LOGS_TURN_MS;
+        let (mut lines, mut dated_ms) = if is_due { self.take_oldest(now_ms, &live)? } else { Default::default() };
+        if let Some((index, from_ms)) = old.filter(|_| lines.is_empty()) {
+            let (format, clock, floor_ms) = (&self.args.log_format, &self.state.clock, Some(from_ms));
+            let mut round = Round { format, clock, now_ms, floor_ms, taken_ms: None, left_ms: None };
+            (lines, dated_ms) = (self.chains[index].choose(&mut round)?, round.taken_ms.unwrap_or(from_ms));
+        }
+        if !lines.is_empty() {
+            // On a full disk the lines must go all the same, and a copy that is cut short is known by its fingerprint.
+            let _ = overwrite(&self.spool_file(), &lines);
+            let state = &mut self.state;
+            // No batch is in doubt now, and the name is saved with this one before it is sent.
+            if !std::mem::replace(&mut self.has_own_stream, true) {
+                state.stream = rand::random();
+            }
+            (state.number, state.chosen_ms, state.dated_ms) =
+                (state.number.wrapping_add(1), now_ms, dated_ms);
+            state.in_flight = Some(Fingerprint::of(&lines));
+        }
+        Ok(lines)
+    }
+
+    /// The oldest lines of the chains with these indices, as long as they are within one batch's time, and their date.
+    fn take_oldest(&mut self, now_ms: u64, indices: &[usize]) -> io::Result<(Vec<u8>, u64)> {
+        let is_whole = self.failure.is_none() && self.has_log();
         let State { timeline, clock, .. } = &mut self.state;
         let format = &self.args.log_format;
         let mut round = Round { format, clock, now_ms, floor_ms: None, taken_ms: None, left_ms: None };
@@ -270,31 +314,31 @@ impl Follower {
                     (is_behind, end_ms) = (true, end_ms.min(left_ms.unwrap_or(taken_ms)));
                 }
             }
+            let was_sent = !lines.is_empty() && Some(timeline.floor_ms) <= timeline.sent_until_ms;
             if round.floor_ms.is_some() {
                 dated_ms = last_ms.min(end_ms);
                 timeline.floor_ms = next_ms.filter(|_| lines.is_empty()).unwrap_or(dated_ms);
             }
-            if next_ms.is_none() {
+            if was_sent {
+                // Its last lines may be new, and a log's times may be in whole seconds.
+                timeline.lose_until(dated_ms + 1_000, Loss::Moment);
+                self.chains.iter_mut().for_each(Chain::advance);
+                lines.clear();
+            } else if next_ms.is_none() {
                 break;
             }
         }
         if is_whole && self.failure.is_none() && !is_behind {
             timeline.catch_up(now_ms);
         }
-        if !lines.is_empty() {
-            // On a full disk the lines must go all the same, and a copy that is cut short is known by its fingerprint.
-            let _ = overwrite(&spool_file, &lines);
-            let state = &mut self.state;
-            // No batch is in doubt now, and the name is saved with this one before it is sent.
-            if !std::mem::replace(&mut self.has_own_stream, true) {
-                state.stream = rand::random();
-            }
-            (state.number, state.chosen_ms, state.dated_ms) =
-                (state.number.wrapping_add(1), now_ms, dated_ms);
-            state.in_flight = Some(Fingerprint::of(&lines));
-        }
-        Ok(lines)
+        Ok((lines, dated_ms))
     }
+}
+
+fn one_and_others(chains: &mut [Chain], index: usize) -> (&mut Chain, impl Iterator<Item = &Chain> + Clone) {
+    let (before, rest) = chains.split_at_mut(index);
+    let (chain, after) = rest.split_first_mut().expect("the index is a chain's");
+    (chain, before.iter().chain(&*after))
 }
 
 fn cannot_read(log: &Path, error: io::Error) -> String {

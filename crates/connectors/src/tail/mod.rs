@@ -75,7 +75,6 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     let mut follower = Follower::open(args)?;
     let mut shipper = Shipper::new(&args.source, &follower.logs.description(), follower.state.clock.clone())?;
     shipper.replaces = follower.state.name.replace(shipper.name.clone());
-    tracing::info!(source = shipper.name, site = shipper.site.url(), "following");
     stop.run_until_cancelled(follow(args, &mut shipper, &mut follower)).await.transpose()?;
     // One that has never had a log, as after a slip in its path, is not waited for.
     let is_leaving = args.source.retire_on_stop && shutdown.is_cancelled() || !follower.has_had_log();
@@ -93,8 +92,12 @@ async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower)
         format!("check_age=true&log_format={format}"),
         Flaws::with_advice("if some are no requests, leave those out with --skip"),
     );
+    if let Some(outrun) = shipper.resume(follower.state.process, follower.state.number).await {
+        follower.pass_over(&outrun);
+    }
     let (mut was_well, mut was_down, mut covered) = (Instant::now(), false, None::<Instant>);
     loop {
+        follower.state.process = Some(shipper.id);
         let next = follower.next();
         let is_missing = next.as_ref().is_ok_and(Option::is_none) && !follower.has_log();
         let missing =
@@ -124,9 +127,7 @@ async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower)
                 }
                 Delivery::Skipped => follower.advance(false),
                 Delivery::Overtaken => {
-                    tracing::warn!(
-                        "--state is an old copy, or another tail has a copy of it; going on under a new name"
-                    );
+                    tracing::warn!("another tail has a copy of this one's state; going on under a new name");
                     shipper.id = rand::random();
                     follower.rename_stream();
                 }

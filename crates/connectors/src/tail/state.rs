@@ -28,6 +28,8 @@ pub struct State {
     pub timeline: Timeline,
     /// The source's name, unless it may be that of a machine from which this one was cloned.
     pub name: Option<String>,
+    /// The id of the process that saved it.
+    pub process: Option<u64>,
     /// The [`Logs::description`].
     pub logs: String,
     /// Of each log.

@@ -29,6 +29,8 @@ pub struct Timeline {
     pub looked_ms: u64,
     /// No line that is still to be chosen is dated earlier.
     pub floor_ms: u64,
+    /// Lines that may be dated until then have been sent, though the cursors are before them.
+    pub sent_until_ms: Option<u64>,
     /// How long the server's last flush had been held back, and until when the next one is waited for.
     flush: Option<(u64, u64)>,
 }
@@ -96,6 +98,7 @@ impl Timeline {
         let away_ms = now_ms.saturating_sub(self.looked_ms + BATCH_MS);
         let flush = self.flush.map(|(span_ms, until_ms)| (span_ms, until_ms + away_ms));
         self.flush = flush.filter(|(_, until_ms)| now_ms < *until_ms);
+        self.sent_until_ms = None;
         (self.looked_ms, self.floor_ms) = (now_ms, now_ms.saturating_sub(self.trail_ms()));
     }
 

@@ -25,6 +25,7 @@ mod lost_input;
 mod lost_store;
 mod mirror;
 mod namespaces;
+mod old_states;
 mod operations;
 mod own_limits;
 mod package;

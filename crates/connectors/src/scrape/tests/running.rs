@@ -128,13 +128,14 @@ async fn rig(pages: &[&'static str]) -> (Arc<Mutex<Rig>>, String) {
         }
     };
     let router = Router::new().route("/v1/records", post(hear.clone())).route("/v1/sources", put(hear));
+    let router = router.route("/v1/sources/progress", get(StatusCode::NOT_FOUND));
     (rig, listen(router.fallback(async move || exporter.lock().unwrap().pages.pop_front().unwrap())).await)
 }
 
 /// Starts a scraper, and kills it after so many readings.
 async fn run(args: &ScrapeArgs, readings: usize) -> anyhow::Result<()> {
     let mut scraper = Scraper::new(args)?;
-    scraper.send(true).await?;
+    scraper.resume().await?;
     for _ in 0..readings {
         tokio::time::sleep(std::time::Duration::from_millis(2)).await;
         scraper.step().await?;
@@ -156,7 +157,7 @@ async fn a_restart_is_a_hole_without_a_state_and_loses_and_doubles_nothing_with_
         let args = args(&url, flags);
         run(&args, 2).await.unwrap();
         let mut scraper = Scraper::new(&args).unwrap();
-        scraper.send(true).await.unwrap();
+        scraper.resume().await.unwrap();
         rig.lock().unwrap().is_deaf = true;
         tokio::time::sleep(std::time::Duration::from_millis(2)).await;
         scraper.step().await.unwrap_err();

@@ -26,6 +26,7 @@ impl Chain {
         let mut missed = Vec::new();
         let (older, newer): (Vec<_>, Vec<_>) =
             listing.rotations.into_iter().partition(|it| self.place.was_there(it));
+        self.place.undecided.clear();
         for mut rotation in newer.into_iter().filter(|it| it.is_declared && !it.is_begun_archive()) {
             if self.is_followed(&rotation.source) || is_anothers(&rotation.path, &rotation.source, false) {
                 continue;
@@ -36,7 +37,7 @@ impl Chain {
                 // A log that was rotated with no more than its banner may yet be written to. A copy that has just been
                 // begun looks the same, but is younger than the log.
                 if rotation.is_short() && log_born.is_none_or(|born| Some(rotation.made) < born) {
-                    missed.push((Cursor::at_end(&mut rotation.source)?, rotation));
+                    self.place.undecided.push(rotation.source.identity);
                 }
                 continue;
             }

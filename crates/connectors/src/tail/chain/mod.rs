@@ -5,6 +5,7 @@
 //! that is a break. Whatever may have lost a line is noted in `loss`.
 
 mod batches;
+mod brought;
 mod missed;
 mod place;
 mod search;
@@ -87,7 +88,7 @@ impl Chain {
             fs::metadata(&self.log).and_then(|it| Ok((Identity::of(&it), it.len(), it.modified()?))).ok();
         if stamp != self.stamp.0 || self.is_unwatched() || self.is_behind() {
             self.stamp = (stamp, Instant::now());
-        } else if self.stamp.1.elapsed() >= UNWATCHED {
+        } else if self.stamp.1.elapsed() >= UNWATCHED && self.place.undecided.is_empty() {
             // Most of the files that a pattern matches are old, and cost only this much.
             self.surveyed = Some(Instant::now());
             return Ok(());
@@ -105,7 +106,7 @@ impl Chain {
             let is_whole = self.links.iter().all(|link| link.source.is_some());
             let is_unrotated =
                 self.links.iter().any(|it| Some(it.cursor.identity) == identity && it.cursor.is_telling());
-            if !(is_whole && is_unrotated) {
+            if !(is_whole && is_unrotated && self.place.undecided.is_empty()) {
                 let since = if is_whole { self.place.looked } else { SystemTime::UNIX_EPOCH };
                 let rotations =
                     self.list_rotations(live.as_ref(), since.checked_sub(LINGER).unwrap_or(since))?;
@@ -291,6 +292,10 @@ impl Chain {
         listing: &'a Listing,
     ) -> io::Result<Option<(&'a Rotation, Source)>> {
         let Link { cursor, source: None, .. } = link else { return Ok(None) };
+        // A file with only a banner begins like every other. Its copy is the first of that length to have been written since the
+        // file was last seen as the log, or else since its birth.
+        let is_log = self.links.last().is_some_and(|last| std::ptr::eq(last, link));
+        let since = cursor.identity.born.filter(|_| !is_log).unwrap_or(self.place.looked).min(self.place.looked);
         let mut fullest: Option<(&Rotation, Source)> = None;
         for rotation in &listing.rotations {
             let mut copy = rotation.source.reopen();
@@ -299,9 +304,12 @@ impl Chain {
             }
             let is_anothers = self.place.is_finished(&rotation.source, &rotation.head)
                 || is_copy(rotation, &self.heads(listing)?);
-            let is_own = !is_anothers
-                || rotation.modified >= self.place.looked && cursor.head_len() == rotation.head.len();
-            if is_own && fullest.as_ref().map_or(Ok(true), |(_, known)| goes_further(&copy, known))? {
+            let is_own = !is_anothers || rotation.modified >= since && cursor.head_len() == rotation.head.len();
+            let is_better = |(other, known): &(&Rotation, Source)| {
+                let is_twin = !is_log && !cursor.is_telling() && other.head == rotation.head;
+                io::Result::Ok(is_twin && rotation.modified < other.modified || goes_further(&copy, known)?)
+            };
+            if is_own && fullest.as_ref().map_or(Ok(true), is_better)? {
                 fullest = Some((rotation, copy));
             }
         }

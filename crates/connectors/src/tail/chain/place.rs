@@ -37,6 +37,9 @@ pub struct Place {
     /// The file that it led to and that was another log's, with its first kilobyte.
     #[serde(default)]
     pub(super) yielded: Option<(Identity, Fingerprint)>,
+    /// Rotations that have no more than a banner so far. Each may be a log that will be written to, or the beginning of a copy.
+    #[serde(default)]
+    pub(super) undecided: Vec<Identity>,
     /// What has been read of lines whose ends have not come yet.
     #[serde(default)]
     pub(super) unfinished: Vec<u8>,
@@ -48,18 +51,9 @@ pub struct Place {
 impl Place {
     /// Before any file that has been made since `looked`.
     pub fn new(looked: SystemTime) -> Self {
-        let (cursors, finished, ends, recent, target, yielded, unfinished, carried) = Default::default();
-        Self {
-            looked: looked - FILE_TIME_LAG,
-            cursors,
-            finished,
-            ends,
-            recent,
-            target,
-            yielded,
-            unfinished,
-            carried,
-        }
+        let (cursors, finished, ends, recent, target, yielded, undecided, unfinished, carried) = Default::default();
+        let looked = looked - FILE_TIME_LAG;
+        Self { looked, cursors, finished, ends, recent, target, yielded, undecided, unfinished, carried }
     }
 
     pub(super) fn finish(&mut self, file: &Source) -> io::Result<()> {
@@ -75,7 +69,7 @@ impl Place {
 
     /// Whether it lay beside the log when that was last looked at, and so has not been the log since.
     pub(super) fn was_there(&self, Rotation { source, made, .. }: &Rotation) -> bool {
-        *made < self.looked || source.identity.fingerprint().is_some_and(|it| self.finished.contains(&it))
+        *made < self.looked && !self.undecided.contains(&source.identity) || source.identity.fingerprint().is_some_and(|it| self.finished.contains(&it))
     }
 
     /// A saved state may also know a file by its first line.

@@ -218,3 +218,22 @@ fn a_file_without_times_that_may_be_a_copy_of_a_deleted_archive_is_a_hole() {
     let mut follower = bench.start();
     assert_eq!((&*bench.drain(&mut follower), follower.has_lost()), ("a b", true));
 }
+
+#[test]
+fn a_copy_that_is_first_seen_empty_while_the_log_is_missing_is_not_sent() {
+    for (is_running, banner) in [(true, ""), (false, ""), (true, "#\n"), (false, "#\n")] {
+        let (mut bench, mut follower) = Bench::having_sent(banner.to_owned() + &numbered(0..100));
+        let once = bench.drain(&mut follower);
+        bench.rename("log", "log.tmp");
+        for part in [banner, &numbered(0..100)] {
+            bench.write("log.1", part);
+            if !is_running {
+                follower = bench.start();
+            }
+            bench.drain(&mut follower);
+        }
+        fs::remove_file(bench.path("log.tmp")).unwrap();
+        bench.write("log", "z\n");
+        assert!(bench.drain(&mut bench.start()) == once + " z", "{is_running} {banner:?}");
+    }
+}

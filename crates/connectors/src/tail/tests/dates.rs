@@ -4,10 +4,11 @@ use std::fs::File;
 use std::time::{Duration, SystemTime};
 
 use super::{Bench, Follower};
+use crate::shipper::Outrun;
 use crate::tail::timeline::Timeline;
 
 /// A line for each of these ages, in tenths of a second.
-fn aged(ages: impl IntoIterator<Item = u64>) -> String {
+pub fn aged(ages: impl IntoIterator<Item = u64>) -> String {
     let now_ms = safezone_net::machine_now().wall_ms;
     ages.into_iter()
         .map(|age| now_ms - 100 * age)
@@ -150,4 +151,48 @@ fn a_flush_of_a_servers_buffer_is_a_backlog_and_the_coverage_trails_until_two_fl
         assert!(!is_trailing || timeline.floor_ms == now_ms - trail_ms);
     }
     assert_eq!(timeline.floor_ms, timeline.looked_ms);
+}
+
+#[test]
+fn an_old_log_that_is_unpacked_under_the_pattern_goes_by_its_own_times_however_slowly_it_comes() {
+    let (bench, mut follower) = away_for(0, &["a.log"]);
+    for part in 0..3 {
+        bench.write("old.log", aged((0..500).rev().map(|nth| 2 * 864_000 - 500 * part + nth)));
+        bench.write("a.log", aged([650]));
+        std::thread::sleep(Duration::from_millis(110));
+        let sent = send_all(&mut follower);
+        assert_eq!(sent.iter().map(|it| it.lines).sum::<usize>(), 501);
+        assert_eq!([10, 86_400].map(|age| older_than(age, &sent)), [500; 2], "{sent:?}");
+    }
+}
+
+#[test]
+fn a_new_log_that_begins_with_timeouts_or_has_only_old_times_like_the_last_is_dated_now() {
+    for ages in [vec![6_000], vec![600; 500], [vec![6_000; 500], vec![0]].concat()] {
+        let (bench, mut follower) = away_for(0, &["a.log"]);
+        bench.write("b.log", aged(ages.clone()).replace('a', "b"));
+        let sent = send_all(&mut follower);
+        assert!(matches!(sent[..], [Sent { lines, to: 0, .. }] if lines == ages.len()), "{sent:?}");
+    }
+}
+
+#[test]
+fn on_an_old_copy_of_its_state_it_sends_no_line_again_and_leaves_a_hole_for_those_that_it_skips() {
+    for has_times in [true, false] {
+        let (bench, mut follower) = away_for(30, &["a.log"]);
+        if !has_times {
+            bench.write("b.log", "");
+            follower.next().unwrap();
+            follower.state.timeline = Timeline::at(follower.state.clock.now_ms() - 30_000);
+            bench.write("b.log", "b\n".repeat(300));
+        }
+        bench.write("a.log", aged((0..300).rev()));
+        let until_ms = Some(follower.state.clock.now_ms() - 10_000);
+        follower.pass_over(&Outrun { last_batch: 70, until_ms });
+        let sent = send_all(&mut follower);
+        let lines: usize = sent.iter().map(|it| it.lines).sum();
+        let from = sent.iter().find(|it| it.from > it.to).map_or(0, |it| it.from);
+        assert!(lines < 100 && (lines > 85) == has_times && from <= 100 * lines as u64, "{sent:?}");
+        assert_eq!(follower.state.number as usize, 70 + sent.len());
+    }
 }

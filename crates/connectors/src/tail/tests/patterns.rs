@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
+use super::dates::aged;
 use super::{Bench, numbered};
 
 #[test]
@@ -23,15 +24,41 @@ fn every_log_that_matches_is_followed_and_one_that_appears_is_read_from_its_star
 
 #[test]
 fn two_logs_with_the_very_same_lines_both_count_and_one_log_under_two_names_counts_once() {
-    let mut bench = Bench::given("@*.log");
-    bench.write("web1.log", "");
-    symlink("web1.log", bench.path("current.log")).unwrap();
-    let mut follower = bench.start();
-    for name in ["web1.log", "web10.log"] {
-        bench.write(name, numbered(0..500));
+    for lines in [aged([0; 500]), numbered(0..500).replace(',', "-")] {
+        let mut bench = Bench::given("@*.log");
+        bench.write("web1.log", "");
+        symlink("web1.log", bench.path("current.log")).unwrap();
+        let mut follower = bench.start();
+        for name in ["web1.log", "web10.log"] {
+            bench.write(name, &lines);
+        }
         bench.drain(&mut follower);
+        assert_eq!(bench.drain(&mut bench.start()).split(' ').count(), 1000);
     }
-    assert_eq!(bench.drain(&mut bench.start()).split(' ').count(), 1000);
+}
+
+#[test]
+fn a_copy_under_the_pattern_gives_only_the_lines_that_it_gains_afterward() {
+    for (is_running, seen_bytes) in [true, false].into_iter().flat_map(|it| [0, 30, 5_000].map(|n| (it, n))) {
+        let mut bench = Bench::given("@*.log");
+        let mut follower = bench.start();
+        bench.write("a.log", numbered(0..500));
+        bench.drain(&mut follower);
+        // Files are dated by a coarse clock.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        bench.write("a.log", numbered(500..600));
+        let copied = numbered(0..600);
+        for part in [&copied[..seen_bytes], &copied[seen_bytes..]] {
+            bench.write("backup.log", part);
+            if !is_running {
+                follower = bench.start();
+            }
+            bench.drain(&mut follower);
+        }
+        bench.write("a.log", numbered(600..700));
+        bench.write("backup.log", numbered(700..800));
+        bench.assert_counts(&mut follower, 0..800);
+    }
 }
 
 #[test]

@@ -129,9 +129,9 @@ fn counts_each_line_once(seed: u64) -> bool {
     let story = Vec::from_iter((0..100).map(|_| run.step()));
     let mut follower = run.follower.unwrap_or_else(|| run.bench.start());
     let counted = run.bench.drain(&mut follower);
-    assert!(!follower.has_lost(), "seed {seed}");
     let counted = Vec::from_iter(counted.split_whitespace().filter(|line| *line != "#"));
-    if counted != run.written {
+    let is_right = counted == run.written && !follower.has_lost();
+    if !is_right {
         println!(
             "{}\nseed {seed}: {} of {}, banner: {}",
             story.join("\n"),
@@ -140,12 +140,12 @@ fn counts_each_line_once(seed: u64) -> bool {
             run.has_banner
         );
     }
-    counted == run.written
+    is_right
 }
 
 #[track_caller]
-fn run(seeds: std::ops::Range<u64>) {
-    assert_eq!(Vec::from_iter(seeds.filter(|&seed| !counts_each_line_once(seed))), [0; 0]);
+fn run(seeds: impl IntoIterator<Item = u64>) {
+    assert_eq!(Vec::from_iter(seeds.into_iter().filter(|&seed| !counts_each_line_once(seed))), [0; 0]);
 }
 
 #[test]
@@ -157,4 +157,9 @@ fn no_mix_of_rotations_and_kills_loses_or_doubles_a_line() {
 #[ignore = "it takes minutes"]
 fn nor_does_any_of_three_thousand_more() {
     run(100..3100);
+}
+
+#[test]
+fn nor_does_a_file_with_only_a_banner_pass_for_a_loss() {
+    run([813, 1231, 1538, 1611, 2269, 2459]);
 }
