@@ -105,6 +105,9 @@ pub struct Uncounted {
     pub keyless: Vec<std::ops::Range<u64>>,
     /// Its records steadily lacked a required field.
     pub absent: Vec<std::ops::Range<u64>>,
+    /// One of its named sources may have been lagging.
+    #[serde(default)]
+    pub lagging: Vec<std::ops::Range<u64>>,
 }
 
 impl Record {

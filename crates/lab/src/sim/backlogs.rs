@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use safezone_protocol::TICK_MS;
+use safezone_protocol::Tick;
 use safezone_rules::Batch;
 use serde::{Deserialize, Serialize};
 
@@ -26,13 +26,18 @@ impl Holdup {
     }
 }
 
+/// Which of a site's shippers a tick's batch is of. Multiplying by 61 spreads each few of them evenly over a hundred ticks.
+pub fn place_in_a_hundred(tick: Tick) -> u64 {
+    tick.0 * 61 % 100
+}
+
 /// What one site's shippers hold.
 #[derive(Default)]
 pub struct Backlog {
     /// The latest holdup, and when it ends.
     holdup: Option<(Holdup, u64)>,
-    /// By when each is due, and when it was written.
-    held: BTreeMap<(u64, u64), Batch>,
+    /// By when each is due, and when it was written. A named source holds an interval even if that has no records.
+    held: BTreeMap<(u64, u64), Option<Batch>>,
 }
 
 impl Backlog {
@@ -41,17 +46,17 @@ impl Backlog {
     }
 
     /// Gives a new batch back, unless it is held. One that is held waits for a site that is down.
-    pub fn pass(&mut self, now_ms: u64, batch: Batch) -> Option<Batch> {
-        // Multiplying by 61 spreads them evenly over each hundred ticks.
-        let holds =
-            |(it, until_ms): &(Holdup, u64)| now_ms < *until_ms && now_ms / TICK_MS * 61 % 100 < it.percent;
+    pub fn pass(&mut self, now_ms: u64, batch: Option<Batch>) -> Option<Option<Batch>> {
+        let holds = |(it, until_ms): &(Holdup, u64)| {
+            now_ms < *until_ms && place_in_a_hundred(Tick::at(now_ms)) < it.percent
+        };
         let Some((holdup, until_ms)) = self.holdup.filter(holds) else { return Some(batch) };
         self.held.insert((holdup.trail_ms.map_or(until_ms, |ms| now_ms + ms), now_ms), batch);
         None
     }
 
     /// The batches to send in this tick, each with its age in milliseconds.
-    pub fn take_due(&mut self, now_ms: u64) -> Vec<(Batch, u64)> {
+    pub fn take_due(&mut self, now_ms: u64) -> Vec<(Option<Batch>, u64)> {
         let due = self.held.extract_if(..=(now_ms, now_ms), |_, _| true).take(CATCH_UP_BATCHES);
         due.map(|((_, written_ms), batch)| (batch, now_ms - written_ms)).collect()
     }

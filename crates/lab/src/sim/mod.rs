@@ -51,6 +51,7 @@ pub use self::plan::{Cue, Disk, Episode, Fault, Plan, Target, Way};
 pub use self::policies::Policy;
 pub use self::saved::{Failure, KnownFailure, Saved};
 pub use self::shrink::shrink;
+pub use self::site::Shippers;
 pub use self::sometimes::{Coverage, Reached, Sometimes};
 pub use self::work::WorkScale;
 use self::world::{Outside, World};

@@ -85,6 +85,10 @@ pub struct Plan {
     /// Has sites restart from checkpoints, and fill new rules from only the last ten minutes of their logs where that is enough.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_checkpoints: bool,
+    // Off by default, since the saved plans were shrunk without it. `sim --sources` turns it on. See journal/sources.md.
+    /// Gives every site the holes that its real sources find in its input.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub shippers: Option<super::Shippers>,
 }
 
 impl Plan {
@@ -114,6 +118,7 @@ impl Plan {
             has_no_mirror: false,
             keeps_served: false,
             has_checkpoints: false,
+            shippers: None,
         }
     }
 

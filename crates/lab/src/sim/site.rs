@@ -1,5 +1,7 @@
 //! A site's machine: the product's sequencer and state machine, over a modelled disk.
 
+mod sources;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -8,20 +10,20 @@ use rand::Rng;
 use safezone_protocol::clock::{self, ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
 use safezone_protocol::message::{FromSite, LaterStarts, Predecessor, Start, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
-use safezone_protocol::{
-    Caveat, CoordinatorId, Edition, Gaps, LogId, Now, SealedTick, Span, Term, Tick, Witnessed,
-};
+use safezone_protocol::{Caveat, CoordinatorId, Edition, LogId, Now, Span, Term, Tick, Witnessed};
 use safezone_rules::{Batch, RuleSet};
 use safezone_simnet::{Link, Network, Node, Segment, Socket};
 use safezone_site::RECORD_TICKS;
 use safezone_site::sequencer::{Horizon, Sequencer, Unsynced};
-use safezone_site::sources::{self, Delivery, Lines, Sources};
+use safezone_site::sources::Claim;
 use safezone_site::window::{Fill, Pane, Stamp, Window};
 
+pub use self::sources::Shippers;
+use self::sources::{Coverage, Delivered};
 use super::Lie;
 use super::agenda::{Clock, Detail};
 use super::backlogs::Backlog;
-use super::plan::{Disk, Fault};
+use super::plan::Disk;
 use super::world::{Input, Outside};
 use crate::oracle::Ack;
 use crate::promises::{FaultKind, FaultSpan};
@@ -93,6 +95,10 @@ struct Log {
     rules: Arc<RuleSet>,
     /// It is turned into bytes only if a restart reads it.
     checkpoint: Option<Window>,
+    /// The file of the sources.
+    sources: Option<Vec<u8>>,
+    /// What the named shippers know this disk to have.
+    delivered: Delivered,
 }
 
 #[derive(Clone)]
@@ -104,6 +110,8 @@ struct Entry {
     batch: Arc<Batch>,
     /// How many more records came with it, and were turned away.
     late: u32,
+    /// What its source said, if it has one, and the tick in which it was written.
+    claim: Option<Arc<(Claim, Tick)>>,
     /// Those that it was taken under, and their first tick if an edit brought them.
     rules: (Arc<RuleSet>, Option<Tick>),
 }
@@ -111,8 +119,7 @@ struct Entry {
 struct Process {
     machine: Site,
     sequencer: Sequencer,
-    /// Only a site whose input is ever late has them. They have no other gaps to give here.
-    sources: Option<Sources>,
+    sources: Option<Coverage>,
     unsynced: VecDeque<(Unsynced, Entry)>,
     /// The batches whose clients are waiting, by position.
     unanswered: BTreeMap<u64, Entry>,
@@ -163,6 +170,7 @@ impl SiteHost {
             position: self.log.entries.len() as u64 + 1,
             batch: Arc::new(batch),
             late: 0,
+            claim: None,
             rules: (self.log.rules.clone(), None),
         };
         entry.acknowledge(outside, self.site, self.log.id);
@@ -244,15 +252,10 @@ impl SiteHost {
             Some(_) => self.log.later_starts.push(Start { tick, position }),
         }
         machine.set_bounds(outside.plan.bounds);
-        let is_ever_late = outside
-            .plan
-            .episodes
-            .iter()
-            .any(|it| matches!(it.fault, Fault::LateInput(site, _) if site == self.site));
-        let mut sources = is_ever_late.then(|| self.log.sources(now.tick()));
+        let mut sources = Coverage::start(outside.plan, self.site, &self.log, now.tick());
         while let Some(mut sealed) = sequencer.poll_sealed(now, |rule, tick| machine.wants_groups(rule, tick))
         {
-            sources.iter_mut().for_each(|sources| mark(sources, &mut sealed));
+            sources.iter_mut().for_each(|sources| sources.mark(now, &mut sealed, &mut self.log));
             self.log.seal(&sealed, self.node, outside);
             machine.handle_sealed(now, sealed);
         }
@@ -295,7 +298,9 @@ impl SiteHost {
     /// Swaps the disk of a site that is down. Gives the first and last tick of the input that this loses.
     pub fn swap_disk(&mut self, outside: &mut Outside, disk: Disk) -> Option<(Tick, Tick)> {
         self.kept.take_if(|_| disk != Disk::Intact);
-        self.log.checkpoint.take_if(|_| disk != Disk::Intact);
+        if disk != Disk::Intact {
+            (self.log.checkpoint, self.log.sources, self.log.delivered) = Default::default();
+        }
         let lost = match disk {
             Disk::Intact => Vec::new(),
             Disk::Empty => std::mem::replace(&mut self.log, Log::new(outside)).entries,
@@ -322,7 +327,9 @@ impl SiteHost {
     /// Takes what its shippers send in this tick, in which they may have a new batch. Says whether they hold that back.
     pub fn feed(&mut self, outside: &mut Outside, new: Option<Batch>, is_running: bool) -> bool {
         let (now_ms, has_new) = (outside.agenda.now_ms, new.is_some());
-        let new = new.and_then(|batch| self.backlog.pass(now_ms, batch));
+        // A named source also says that it has nothing.
+        let speaks = has_new || outside.plan.shippers == Some(Shippers::Named);
+        let new = speaks.then(|| self.backlog.pass(now_ms, new)).flatten();
         let is_held = has_new && new.is_none();
         if is_running && self.process.is_some() {
             for (batch, age_ms) in
@@ -334,9 +341,15 @@ impl SiteHost {
         is_held
     }
 
-    fn ingest(&mut self, outside: &mut Outside, mut batch: Batch, age_ms: u64) {
+    fn ingest(&mut self, outside: &mut Outside, batch: Option<Batch>, age_ms: u64) {
         let now = self.now(outside);
         let Some(process) = &mut self.process else { return };
+        let written = Tick::at(outside.agenda.now_ms - age_ms);
+        let claim = process.sources.as_ref().and_then(|it| it.claim(now, written, age_ms, batch.is_some()));
+        let Some(mut batch) = batch else {
+            process.sources.iter_mut().zip(claim).for_each(|(sources, claim)| sources.hear(now, claim));
+            return self.log.note_delivered(written);
+        };
         let mut late = 0;
         // Multiplying by 37 spreads the late batches evenly over each hundred ticks.
         if now.tick().0 % 100 * 37 % 100 < self.late_percent {
@@ -345,8 +358,11 @@ impl SiteHost {
         }
         let rules = (process.sequencer.rules(now).clone(), process.sequencer.rules_since());
         let own = Tick::at(now.unix_ms - age_ms);
-        let dated = Stamp::at(process.sequencer.open_tick(), now.tick(), Some(own)).backdated();
-        let mut entry = Entry { tick: Tick(0), dated, position: 0, batch: Arc::new(batch), late, rules };
+        let stamp = if claim.is_some() { Stamp::of_interval } else { Stamp::at };
+        let claim = claim.map(|claim| Arc::new((claim, written)));
+        let dated = stamp(process.sequencer.open_tick(), now.tick(), Some(own)).backdated();
+        let mut entry =
+            Entry { tick: Tick(0), dated, position: 0, batch: Arc::new(batch), late, claim, rules };
         let pane = entry.pane(&entry.rules.0);
         let group = process.sequencer.stamp(now, vec![pane]);
         (entry.tick, entry.position) = (group.tick(), group.span().last);
@@ -399,7 +415,7 @@ impl SiteHost {
         while let Some(mut sealed) =
             process.sequencer.poll_sealed(now, |rule, tick| process.machine.wants_groups(rule, tick))
         {
-            process.sources.iter_mut().for_each(|sources| mark(sources, &mut sealed));
+            process.sources.iter_mut().for_each(|sources| sources.mark(now, &mut sealed, &mut self.log));
             self.log.seal(&sealed, self.node, outside);
             if outside.plan.has_checkpoints && sealed.tick.0.is_multiple_of(CHECKPOINT_TICKS) {
                 let older = process.next_checkpoint.replace(process.sequencer.window().clone());
@@ -416,13 +432,14 @@ impl SiteHost {
         else {
             return;
         };
-        let (id, machine) =
-            (CoordinatorId(from as u8), self.process.as_mut().map(|process| &mut process.machine));
+        let (machine, sources) = self.process.as_mut().map(|it| (&mut it.machine, &mut it.sources)).unzip();
+        let id = CoordinatorId(from as u8);
         match (segment, machine) {
             (Segment::Data(bytes), machine) => {
                 let message = link.read(&bytes);
                 outside.agenda.tell(Detail::Messages, self.node, format_args!("from {from}: {message:?}"));
-                if let Some(answer) = self.time.handle_message(clocks, id, &message) {
+                let listed = sources.and_then(|it| it.as_mut()?.answer(now, &message, &self.log));
+                for answer in self.time.handle_message(clocks, id, &message).into_iter().chain(listed) {
                     link.send(&mut outside.network, &mut outside.agenda, &answer);
                 }
                 match machine {
@@ -526,20 +543,6 @@ impl SiteHost {
     }
 }
 
-fn mark(sources: &mut Sources, sealed: &mut SealedTick) {
-    let (gaps, _) = sources.seal(sealed.tick, &sealed.rules);
-    sealed.add_gaps(gaps);
-}
-
-/// Tells the checker that a site is blind at the tick `sealed`.
-fn note_refusing_late(outside: &mut Outside, site: usize, sealed: Tick) {
-    let (from_ms, until_ms, kind) = ((sealed - 1).end_ms(), sealed.end_ms(), FaultKind::RefusingLate(site));
-    match outside.record.faults.iter_mut().rfind(|fault| fault.kind == kind && fault.until_ms == from_ms) {
-        Some(fault) => fault.until_ms = until_ms,
-        None => outside.record.faults.push(FaultSpan { from_ms, until_ms, kind }),
-    }
-}
-
 impl Process {
     fn sync(&mut self, log: &mut Log, is_disk_full: bool) {
         if is_disk_full {
@@ -549,7 +552,8 @@ impl Process {
         }
         for (group, entry) in self.unsynced.drain(..) {
             let Ok(synced) = group.sync(|_| Ok::<_, Infallible>(()));
-            self.sources.iter_mut().for_each(|sources| entry.deliver(sources));
+            self.sources.iter_mut().for_each(|sources| sources.deliver(&entry));
+            entry.claim.iter().for_each(|it| log.note_delivered(it.1));
             log.entries.push(entry);
             self.sequencer.handle_synced(synced);
         }
@@ -596,6 +600,8 @@ impl Log {
             witnessed: Witnessed::default(),
             rules,
             checkpoint: None,
+            sources: None,
+            delivered: Delivered::default(),
         }
     }
 
@@ -643,69 +649,6 @@ impl Log {
         follow(&mut sequencer, &self.rules, Tick(0));
         Some(sequencer)
     }
-
-    /// Notes each tick up to this one at which most records were late. A start or a pause skips some ticks' seals, but
-    /// what was so at those still counts.
-    fn seal(&mut self, sealed: &SealedTick, node: Node, outside: &mut Outside) {
-        let tick = sealed.tick;
-        let first = (std::mem::replace(&mut self.sealed, tick) + 1).min(tick);
-        let (Node::Site(host), [oldest, ..]) = (node, &self.entries[..]) else { return };
-        let site = outside.site_of_host[host];
-        for tick in (first.max(oldest.tick).0..=tick.0).map(Tick).filter(|tick| self.is_mostly_late(*tick)) {
-            note_refusing_late(outside, site, tick);
-        }
-        let is_late = |gaps: &Gaps| gaps.iter().any(|gap| gap.is_growing && gap.cause == Caveat::LateRecords);
-        for rule in
-            sealed.gaps.iter().filter(|(_, gaps)| is_late(gaps)).map(|(rule, _)| &sealed.rules.rules()[*rule])
-        {
-            if self.may_fill_window(tick, rule.shortest_window_ticks()) {
-                let spells = &mut outside
-                    .record
-                    .uncounted
-                    .entry(rule.name.clone())
-                    .or_default()
-                    .entry(site)
-                    .or_default()
-                    .late;
-                match spells.last_mut().filter(|last| last.end >= first.0) {
-                    Some(last) => last.end = last.end.max(tick.0 + 1),
-                    None => spells.push(tick.0..tick.0 + 1),
-                }
-            }
-        }
-    }
-
-    /// Whether late records were the most in a window, or in what a site has seen of it since an edit. A site keeps the oldest
-    /// eighth of a window only roughly.
-    fn may_fill_window(&self, tick: Tick, window_ticks: u64) -> bool {
-        let recent = self.entries.iter().rev().skip_while(|entry| entry.tick > tick);
-        let recent = recent.take_while(|entry| entry.tick + window_ticks + window_ticks.div_ceil(8) > tick);
-        let mut excess = 0;
-        recent.into_iter().any(|entry| {
-            let is_inside = entry.tick + window_ticks > tick + window_ticks.div_ceil(8);
-            excess += i64::from(entry.late) - if is_inside { entry.batch.records as i64 } else { 0 };
-            excess > 0
-        })
-    }
-
-    /// What a site's file of sources holds, if it was saved with the last batch.
-    fn sources(&self, now: Tick) -> Sources {
-        let first = self.entries.first().map_or(now, |entry| entry.tick);
-        let mut sources =
-            Sources::load(None, sources::Start { ran: first, sealed: first, now: first, has_batches: false });
-        for entry in &self.entries {
-            entry.deliver(&mut sources);
-            sources.seal(entry.tick, &entry.rules.0);
-        }
-        sources
-    }
-
-    /// Whether most records of the 10 s up to a tick were late. The site works that out by other code.
-    fn is_mostly_late(&self, tick: Tick) -> bool {
-        let recent = self.entries.iter().rev().skip_while(|entry| entry.tick > tick);
-        let recent = recent.take_while(|entry| entry.tick + LATE_SPAN_TICKS > tick);
-        recent.map(|entry| i64::from(entry.late) - entry.batch.records as i64).sum::<i64>() > 0
-    }
 }
 
 impl Entry {
@@ -715,16 +658,6 @@ impl Entry {
 
     fn pane(&self, rules: &RuleSet) -> Pane {
         Pane::of(rules, &self.batch).dated(self.dated)
-    }
-
-    fn deliver(&self, sources: &mut Sources) {
-        let lines = Lines::new(
-            &self.rules.0,
-            self.batch.records as u64,
-            self.pane(&self.rules.0).counted(&self.rules.0),
-        );
-        let lines = Some(lines.with_flaws(0, self.late.into()));
-        sources.hear(self.tick, Delivery { lines, has_batch: true, ..Delivery::default() });
     }
 
     fn acknowledge(&self, outside: &mut Outside, site: usize, log: LogId) {

@@ -129,6 +129,9 @@ struct Generator {
     /// Have shippers hold batches back in every seed, and send them later with their own time
     #[arg(long, conflicts_with_all = ["never_whole", "rolling", "still", "gaps", "like"])]
     backlogs: bool,
+    /// Give sites the holes that their real sources find: with no name in even seeds, and with ten names in odd ones
+    #[arg(long, conflicts_with = "like")]
+    sources: bool,
     // Off by default; why was not recorded. It brings a site's checkpoints into the simulation. What it finds was not
     // measured. Turn it on after a change to checkpoints, or to how an edit keeps old sums. No journal entry covers
     // it.
@@ -170,6 +173,7 @@ impl Generator {
             has_wrong_clocks: self.clocks,
             has_restores: self.restores,
             has_backlogs: self.backlogs,
+            has_sources: self.sources,
             has_checkpoints: self.checkpoints,
             without: self.without.clone(),
         }

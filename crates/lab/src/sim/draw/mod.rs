@@ -30,7 +30,7 @@ use self::config::Config;
 use self::dice::Dice;
 pub(super) use self::scout::scout;
 use self::troubles::Troubles;
-use super::{Plan, WorkScale};
+use super::{Plan, Shippers, WorkScale};
 use crate::scenario::Options;
 
 /// A part of what seeds draw that can be left out of a sweep.
@@ -87,6 +87,8 @@ pub struct Generator {
     pub has_restores: bool,
     /// Whether shippers hold batches back in every seed, and send them later with their own time.
     pub has_backlogs: bool,
+    /// Whether every seed has [`Plan::shippers`]. Those of odd seeds are named.
+    pub has_sources: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
     /// What is never drawn.
@@ -116,6 +118,7 @@ impl Generator {
             ("restores", self.has_restores),
             ("dense", self.is_dense),
             ("backlogs", self.has_backlogs),
+            ("sources", self.has_sources),
             ("checkpoints", self.has_checkpoints),
         ];
         kinds.into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
@@ -123,7 +126,9 @@ impl Generator {
 
     /// The plan of a seed.
     pub fn draw(&self, seed: u64) -> Plan {
-        let plan = self.draw_with_default_patience(seed);
+        let shippers = if seed.is_multiple_of(2) { Shippers::Nameless } else { Shippers::Named };
+        let plan =
+            Plan { shippers: self.has_sources.then_some(shippers), ..self.draw_with_default_patience(seed) };
         // Data that stand still show nothing once a site has run out.
         if self.is_still || self.without.contains(&Feature::UnseenFor) { plan } else { patience::add(plan) }
     }
