@@ -110,7 +110,19 @@ impl Shipper {
         tracing::info!(source = name, site = args.site.url, "starting");
         let (id, max_bytes) = (rand::random(), usize::MAX);
         let (failures, replaces, follows, every_ms, metrics, complaint) = Default::default();
-        Ok(Self { members, failures, clock, name, replaces, id, follows, every_ms, metrics, max_bytes, complaint })
+        Ok(Self {
+            members,
+            failures,
+            clock,
+            name,
+            replaces,
+            id,
+            follows,
+            every_ms,
+            metrics,
+            max_bytes,
+            complaint,
+        })
     }
 
     /// Makes one request. If that gets no answer, the next goes to the site's other address.
@@ -152,12 +164,16 @@ impl Shipper {
         }
         self.follows = process;
         let name = String::from_iter(form_urlencoded::byte_serialize(self.name.as_bytes()));
-        let (path, began_ms) = (format!("/v1/sources/progress?source={name}&shipper={}", process?), self.clock.now_ms());
+        let (path, began_ms) =
+            (format!("/v1/sources/progress?source={name}&shipper={}", process?), self.clock.now_ms());
         loop {
             let progress = match self.call(FAREWELL, |site| site.get(&path)).await {
                 Ok(response) => read::<Progress>(response).await.filter(|it| it.last_batch > last_batch)?,
                 Err(ClientError::Refused { status, .. })
-                    if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => return None,
+                    if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS =>
+                {
+                    return None;
+                }
                 Err(error) => {
                     self.back_off(error.to_string()).await;
                     continue;
@@ -166,7 +182,10 @@ impl Shipper {
             let heard_ms = self.clock.now_ms().saturating_sub(progress.heard_age_ms);
             if progress.is_silent || heard_ms > began_ms + BATCH_MS {
                 tracing::warn!("--state is an old copy, or a clone's; skipping what the site has had since");
-                return Some(Outrun { last_batch: progress.last_batch, until_ms: progress.is_silent.then_some(heard_ms) });
+                return Some(Outrun {
+                    last_batch: progress.last_batch,
+                    until_ms: progress.is_silent.then_some(heard_ms),
+                });
             }
             tokio::time::sleep(RETRY).await;
         }

@@ -60,6 +60,7 @@ pub use incident::{Incident, Phase};
 pub use key_set::KeySet;
 pub use leader::Coverage;
 pub use lineage::{Edition, Lineage};
+pub use monitor::may_fire_on_silence;
 pub use progress::{Progress, Wait, Work};
 pub use scope_status::{Crowding, ScopeStatus};
 pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, SourcesSummary, Span, Uncounted};

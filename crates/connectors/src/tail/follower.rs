@@ -138,8 +138,9 @@ impl Follower {
         let mut readable = Vec::new();
         for index in 0..self.chains.len() {
             let (chain, others) = one_and_others(&mut self.chains, index);
-            let is_anothers =
-                |path: &Path, file: &Source, is_a_log| others.clone().any(|it| it.claims(path, file, is_a_log));
+            let is_anothers = |path: &Path, file: &Source, is_a_log| {
+                others.clone().any(|it| it.claims(path, file, is_a_log))
+            };
             match chain.survey(&is_anothers).and_then(|()| chain.retire_quiet_files()) {
                 Ok(()) => readable.push(index),
                 Err(error) => self.failure = Some(cannot_read(&chain.log, error)),
@@ -249,12 +250,15 @@ impl Follower {
         for &index in indices.iter() {
             let (chain, others) = one_and_others(&mut self.chains, index);
             match if self.logs.pattern.is_some() { chain.sift(others)? } else { None } {
-                Some(unix_ms) => old = Some((index, self.state.clock.of_unix_ms(unix_ms.max(0).cast_unsigned()))),
+                Some(unix_ms) => {
+                    old = Some((index, self.state.clock.of_unix_ms(unix_ms.max(0).cast_unsigned())))
+                }
                 None => live.push(index),
             }
         }
         let is_due = old.is_none() || now_ms >= self.state.timeline.looked_ms + OLD_LOGS_TURN_MS;
-        let (mut lines, mut dated_ms) = if is_due { self.take_oldest(now_ms, &live)? } else { Default::default() };
+        let (mut lines, mut dated_ms) =
+            if is_due { self.take_oldest(now_ms, &live)? } else { Default::default() };
         if let Some((index, from_ms)) = old.filter(|_| lines.is_empty()) {
             let (format, clock, floor_ms) = (&self.args.log_format, &self.state.clock, Some(from_ms));
             let mut round = Round { format, clock, now_ms, floor_ms, taken_ms: None, left_ms: None };

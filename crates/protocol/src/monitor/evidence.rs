@@ -122,8 +122,8 @@ pub(crate) fn fires_on_silence(rule: &Rule) -> bool {
     matches!(condition.judge(&vec![0; condition.dims()]), Finding::Across(_))
 }
 
-/// Whether that is so of any of a rule's keys, whatever limits they have.
-pub(crate) fn may_fire_on_silence(rule: &Rule) -> bool {
+/// Whether an empty window is across for any of a rule's keys, whatever limits they have.
+pub fn may_fire_on_silence(rule: &Rule) -> bool {
     rule.key_limits.forget_after_ticks > 0 || fires_on_silence(rule)
 }
 

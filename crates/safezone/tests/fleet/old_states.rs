@@ -40,7 +40,11 @@ async fn counts_nothing_twice(is_tail: bool) -> Result<()> {
     let urls = format!("http://{},{}", paused.local_addr()?, cluster.url(SITE));
     let start = || {
         let mut command = Command::new(BINARY);
-        command.args(if is_tail { vec!["tail", "log"] } else { vec!["scrape", &page, "--metric", "n_total"] });
+        command.args(if is_tail {
+            vec!["tail", "log"]
+        } else {
+            vec!["scrape", &page, "--metric", "n_total"]
+        });
         command.args(["--state", "state", "--url", &urls]).current_dir(cluster.dir());
         cluster.group().spawn(command.stderr(Stdio::null()))
     };

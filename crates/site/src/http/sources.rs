@@ -85,12 +85,17 @@ pub(super) struct Process {
 #[utoipa::path(get, path = "/v1/sources/progress", operation_id = "source_progress", params(Process),
     responses((status = 200, body = sources::Progress), (status = 404, description = "That process is not known")),
 )]
-pub(super) async fn progress(State(api): State<Arc<Api>>, uri: Uri) -> Result<Json<sources::Progress>, ApiError> {
+pub(super) async fn progress(
+    State(api): State<Arc<Api>>,
+    uri: Uri,
+) -> Result<Json<sources::Progress>, ApiError> {
     let Process { source, shipper } =
         Query::try_from_uri(&uri).map_err(|error| ApiError::bad_request(error.body_text()))?.0;
     let tick = api.now().tick();
     let progress = lock(&api.shared.intake).sources.progress(tick, &source, &shipper);
-    progress.map(Json).ok_or_else(|| ApiError::not_found(format!("{source:?} has had no such process lately")))
+    progress
+        .map(Json)
+        .ok_or_else(|| ApiError::not_found(format!("{source:?} has had no such process lately")))
 }
 
 /// What the site asks of its sources.

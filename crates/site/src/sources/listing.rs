@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use safezone_protocol::{TICK_MS, Tick};
 use safezone_protocol::source_lists::{self, Answer, MAX_SOURCES, Question, SourceState};
+use safezone_protocol::{TICK_MS, Tick};
 use serde::Serialize;
 use utoipa::ToSchema;
 

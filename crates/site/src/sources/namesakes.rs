@@ -124,7 +124,8 @@ impl Sources {
                 false => next.origin.is_some_and(|origin| it.heard <= origin.sent),
             };
             let open = self.predecessors(&name, next).filter(|(_, it)| is_open(it));
-            let smallest = open.min_by(|(_, a), (_, b)| size(a).total_cmp(&size(b)).then(b.heard.cmp(&a.heard)));
+            let smallest =
+                open.min_by(|(_, a), (_, b)| size(a).total_cmp(&size(b)).then(b.heard.cmp(&a.heard)));
             if let Some((former, _)) = smallest.filter(|(_, it)| it.is_silent(tick)) {
                 self.join(&former.clone(), &name);
             }

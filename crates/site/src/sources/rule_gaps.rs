@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_protocol::source_lists::{self, SourceState};
-use safezone_protocol::{Caveat, Gap, SealedTick, SourcesSummary, TICK_MS, Tick};
+use safezone_protocol::{Caveat, Gap, SealedTick, SourcesSummary, TICK_MS, Tick, may_fire_on_silence};
 use safezone_rules::{Rule, RuleSet};
 
 use super::holes::{self, Stretch, exceeds};
@@ -170,13 +170,17 @@ impl Sources {
         gaps
     }
 
-    /// A rule that divides one metric by another is wrong for as long as its window has time with only one of them.
+    /// A rule that divides one metric by another is wrong for as long as its window has time with only one of them. So is a low
+    /// total, while its window has time in which its source read only other metrics.
     fn later_metric(&self, rules: &RuleSet, rule: &Rule) -> Option<Gap> {
         let (earliest, latest) = self.metrics.values().min().zip(self.metrics.values().max())?;
         (latest.since(*earliest) > GRACE_TICKS).then_some(())?;
         let named = self.metrics.iter().filter(|(metric, _)| rules.names_metric(rule, Some(metric)));
-        let firsts = Vec::from_iter(named.map(|(_, first)| *first));
-        let (earliest, latest) = firsts.iter().min().zip(firsts.iter().max())?;
+        let (metric, latest) = named.clone().max_by_key(|(_, first)| **first)?;
+        let readers =
+            self.by_name.values().filter(|it| it.metrics.contains(metric) && may_fire_on_silence(rule));
+        let beside = readers.flat_map(|it| &it.metrics).filter_map(|it| self.metrics.get(it));
+        let earliest = named.map(|(_, first)| first).chain(beside).min()?;
         (latest.since(*earliest) > GRACE_TICKS).then(|| Gap::up_to(Caveat::ShortLog, *latest))
     }
 

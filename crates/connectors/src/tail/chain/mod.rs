@@ -295,7 +295,8 @@ impl Chain {
         // A file with only a banner begins like every other. Its copy is the first of that length to have been written since the
         // file was last seen as the log, or else since its birth.
         let is_log = self.links.last().is_some_and(|last| std::ptr::eq(last, link));
-        let since = cursor.identity.born.filter(|_| !is_log).unwrap_or(self.place.looked).min(self.place.looked);
+        let since =
+            cursor.identity.born.filter(|_| !is_log).unwrap_or(self.place.looked).min(self.place.looked);
         let mut fullest: Option<(&Rotation, Source)> = None;
         for rotation in &listing.rotations {
             let mut copy = rotation.source.reopen();
@@ -304,7 +305,8 @@ impl Chain {
             }
             let is_anothers = self.place.is_finished(&rotation.source, &rotation.head)
                 || is_copy(rotation, &self.heads(listing)?);
-            let is_own = !is_anothers || rotation.modified >= since && cursor.head_len() == rotation.head.len();
+            let is_own =
+                !is_anothers || rotation.modified >= since && cursor.head_len() == rotation.head.len();
             let is_better = |(other, known): &(&Rotation, Source)| {
                 let is_twin = !is_log && !cursor.is_telling() && other.head == rotation.head;
                 io::Result::Ok(is_twin && rotation.modified < other.modified || goes_further(&copy, known)?)

@@ -51,7 +51,8 @@ pub struct Place {
 impl Place {
     /// Before any file that has been made since `looked`.
     pub fn new(looked: SystemTime) -> Self {
-        let (cursors, finished, ends, recent, target, yielded, undecided, unfinished, carried) = Default::default();
+        let (cursors, finished, ends, recent, target, yielded, undecided, unfinished, carried) =
+            Default::default();
         let looked = looked - FILE_TIME_LAG;
         Self { looked, cursors, finished, ends, recent, target, yielded, undecided, unfinished, carried }
     }
@@ -69,7 +70,8 @@ impl Place {
 
     /// Whether it lay beside the log when that was last looked at, and so has not been the log since.
     pub(super) fn was_there(&self, Rotation { source, made, .. }: &Rotation) -> bool {
-        *made < self.looked && !self.undecided.contains(&source.identity) || source.identity.fingerprint().is_some_and(|it| self.finished.contains(&it))
+        *made < self.looked && !self.undecided.contains(&source.identity)
+            || source.identity.fingerprint().is_some_and(|it| self.finished.contains(&it))
     }
 
     /// A saved state may also know a file by its first line.

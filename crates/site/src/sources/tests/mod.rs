@@ -289,6 +289,21 @@ fn a_metric_that_is_read_later_than_another_of_its_rule_leaves_that_rule_a_short
 }
 
 #[test]
+fn a_low_total_of_a_metric_that_its_source_has_only_just_been_given_has_a_short_log() {
+    for (limit, source, is_short) in [("below", "a", true), ("above", "a", false), ("below", "b", false)] {
+        let rule = format!("value = 'count()', where = \"__name__ == 'errors_total'\", {limit} = 100");
+        let mut rig =
+            Rig::new(&format!("fields.__name__.type = 'string'\nrule = [{{ name = 'r', {rule} }}]"));
+        rig.run(70, |rig| rig.scrape("a", "requests", 100));
+        rig.run(5, |rig| {
+            rig.scrape("a", if source == "a" { "requests errors" } else { "requests" }, 100);
+            rig.scrape("b", "errors", 0);
+        });
+        assert_eq!(rig.gaps[0].has(&Caveat::ShortLog), is_short, "{limit} at {source}");
+    }
+}
+
+#[test]
 fn a_backlog_fills_its_hole_batch_by_batch() {
     let mut rig = Rig::new(COUNT);
     rig.serve(70, 0..2);

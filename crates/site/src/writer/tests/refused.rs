@@ -276,25 +276,30 @@ fn refused_batches_are_a_gap_from_the_first_and_keep_a_rule_from_safe_after_a_le
 }
 
 #[test]
-fn a_sources_hole_outlasts_a_kill_just_after_its_return_whether_or_not_that_was_saved() {
-    for is_saved in [true, false] {
-        let mut site = Site::new(&ERRORS.replace("1m", "2m"));
+fn a_sources_hole_outlasts_a_kill_just_after_its_return_also_on_a_full_disk() {
+    for is_full in [false, true] {
+        let config = ERRORS.replace("1m", "2m");
+        let mut site = Site::new(&config);
         site.take_named("first");
-        for _ in 0..46 {
+        for _ in 0..45 {
             site.pass(900);
             site.gaps();
         }
+        site.pass(1_000);
+        let draft = site.dir.path().join(sources::FILE).with_added_extension("new");
+        if is_full {
+            std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+        }
         site.take_named("second");
         site.gaps();
-        if is_saved {
-            site.writer.maintain().unwrap();
-        }
-        site.restart_with(&ERRORS.replace("1m", "2m"));
-        site.take_named("second");
-        (0..40).for_each(|_| _ = site.try_seal());
-        site.take_named("third");
+        site.writer.maintain().unwrap();
+        site.restart_with(&config);
+        // Where the return could not be saved, the hole grows until the source speaks again.
         let (gaps, seconds) = site.gaps();
-        assert!((45..=49).contains(&seconds) && !gaps.is_growing(), "{is_saved}: {gaps:?}");
+        assert_eq!((seconds, gaps.is_growing()), (45 + u64::from(is_full), is_full), "{gaps:?}");
+        site.take_named("second");
+        let (gaps, seconds) = site.gaps();
+        assert_eq!((seconds, gaps.is_growing()), (45, false), "{is_full}: {gaps:?}");
     }
 }
 
