@@ -3,7 +3,7 @@
 ## The problem
 
 In a trial every failure was a 504 from one origin on one path. All three were declared fields, and the page named none of them.
-The sites' logs had the answer. [The reference](../docs/reference/explain.md) says what was built.
+The sites' logs had the answer. [The reference](../docs/reference/queries.md#an-explanation) says what was built.
 
 ## Where the rows come from
 

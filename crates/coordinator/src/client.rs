@@ -14,8 +14,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::json::{
-    Applied, CURRENT_THROUGH, ExplainRequest, Explanation, FleetChange, FleetVersion, Retirement, RuleStatus,
-    Sources, TableEdit,
+    Applied, CURRENT_THROUGH, ExplainRequest, Explanation, FleetChange, FleetVersion, Preview,
+    PreviewRequest, QueryAnswer, QueryRequest, Retirement, RuleStatus, Sources, TableEdit,
 };
 
 /// How long to keep asking: several failovers' worth.
@@ -74,7 +74,34 @@ impl Client {
     pub async fn explain(&self, rule: &str, request: &ExplainRequest) -> Result<Explanation, ClientError> {
         let rule = String::from_iter(form_urlencoded::byte_serialize(rule.as_bytes()));
         let path = format!("/v1/rules/{rule}/explain");
-        self.call(crate::explain::TIMEOUT, |replica| replica.post(&path).json(request)).await
+        self.call(crate::query::TIMEOUT, |replica| replica.post(&path).json(request)).await
+    }
+
+    /// Asks the sites a question about their records.
+    pub async fn query(&self, request: &QueryRequest) -> Result<QueryAnswer, ClientError> {
+        self.call(crate::query::TIMEOUT, |replica| replica.post("/v1/query").json(request)).await
+    }
+
+    /// What each of a file's rules would find now. Once it has begun, it waits for its token's budget.
+    pub async fn preview(&self, namespace: Option<&str>, file: &str) -> Result<Preview, ClientError> {
+        let (file, namespace) = (Some(file.to_owned()), namespace.map(str::to_owned));
+        let (mut request, mut rules) = (PreviewRequest { file, namespace, ..Default::default() }, Vec::new());
+        loop {
+            match self.call(crate::query::TIMEOUT, |replica| replica.post("/v1/preview").json(&request)).await
+            {
+                Ok(Preview { rules: more, warnings, next }) => {
+                    rules.extend(more);
+                    let Some(next) = next else { return Ok(Preview { rules, warnings, next }) };
+                    request.skip = next;
+                }
+                Err(ClientError::Refused { status: StatusCode::TOO_MANY_REQUESTS, .. })
+                    if request.skip > 0 =>
+                {
+                    sleep(Duration::from_secs(1)).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// Makes a file's rules the running ones, or only compares them.

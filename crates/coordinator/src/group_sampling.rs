@@ -1,21 +1,25 @@
 //! Keeps a replica's [`GroupValues`](crate::group_values::GroupValues) fresh.
 //!
 //! The leader has the sums of a group that fires or is pending anyway, and copies those out once a second. Anything else
-//! it must ask the sites for, which it does only for a viewer, and from one budget that all viewers share.
+//! it must ask the sites for, which it does only for a viewer, and from that one's budget.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use safezone_net::http::ApiError;
 use safezone_net::now;
-use safezone_protocol::lookup::{Outcome, Subject};
-use safezone_protocol::message::lookup::MAX_TICKS;
-use safezone_protocol::{Group, GroupCursor, GroupView, TICK_MS};
+use safezone_protocol::lookup::KeyCounts;
+use safezone_protocol::store::Stored;
+use safezone_protocol::{Group, GroupCursor, GroupView, TICK_MS, Tick};
+use safezone_query::Goal;
 use safezone_rules::Rule;
 use safezone_store::{Leased, ServedRule, render};
 use tokio::time::sleep;
 
 use crate::driver::Handle;
-use crate::group_values::{Line, Reading};
-use crate::json::State;
+use crate::group_values::{Line, Reading, Subject};
+use crate::json::{Covers, State};
+use crate::query::{self, Asker, Wanted};
 use crate::replica::Replica;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -32,48 +36,96 @@ const KEYS_EVERY: Duration = Duration::from_secs(30);
 /// From the end of a tick until the leader has copied out its sums.
 const SAMPLE_DELAY_MS: u64 = 2_000;
 
-/// How long a lookup is waited for. It is longer than the deadline of its answers.
+/// How long a count of keys is waited for. It is longer than the deadline of its answers.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 const LOOKUP_CHECK_EVERY: Duration = Duration::from_millis(25);
 
-/// Asks the sites about a group unless its value is fresh, or the budget is spent. True if it is fresh afterward.
-pub async fn refresh_group(replica: &Replica, rule: &Rule, group: &Group) -> bool {
-    // A keyed rule with a long `for` has new sums only once in each heartbeat.
-    let lease_ms = replica.store.stored().rules.set.lease_ms();
+/// Asks the sites about a group unless its value is fresh. True if it is fresh afterward. It fails only if no value is known.
+pub async fn refresh_group(
+    replica: &Replica,
+    asker: Asker,
+    (stored, rule): (&Stored, &Rule),
+    group: &Group,
+) -> Result<bool, ApiError> {
+    // The leader gets new sums of a keyed rule with a long `for` only once in each heartbeat.
+    let lease_ms = stored.rules.set.lease_ms();
     let every_ms = GROUP_EVERY_MS.max(if rule.is_keyed() && rule.for_ms >= lease_ms { lease_ms } else { 0 });
-    let is_within = |ms: u64| {
-        replica.group_values.read(rule, group, |line| now().tick().since(line.latest().tick) * TICK_MS <= ms)
-            == Some(true)
-    };
-    // A key may be unknown to the leader until it fires. On-call then comes at once, and the sites still have its past.
+    let age_ms =
+        || replica.group_values.read(rule, group, |line| now().tick().since(line.latest().tick) * TICK_MS);
+    let is_fresh = || age_ms().is_some_and(|ms| ms <= every_ms + SAMPLE_DELAY_MS);
     let subject = Subject::Group(rule.fingerprint, group.clone());
-    let is_first_look = !replica.group_values.has_asked(&subject);
-    let lacks_past = is_first_look && replica.group_values.read(rule, group, Line::points) < Some(MAX_TICKS);
-    if lacks_past || !is_within(every_ms + SAMPLE_DELAY_MS) {
-        look_up(replica, subject, Duration::from_millis(every_ms)).await;
+    if !is_fresh() {
+        let (own, stored, rule, group) = (replica.clone(), stored.clone(), rule.clone(), group.clone());
+        let asking = async move { ask_for_group(&own, asker, &stored, &rule, group).await };
+        let outcome = look_up(replica, subject, Duration::from_millis(GROUP_EVERY_MS), asking).await;
+        outcome.or_else(|error| age_ms().map(drop).ok_or(error))?;
     }
-    // The latest sums that sites have may be a heartbeat old when they are asked for.
-    is_within(2 * every_ms + SAMPLE_DELAY_MS)
+    Ok(is_fresh())
 }
 
-/// Asks the sites for their keys unless they have just been counted, or the budget is spent.
+/// Asks the sites for their keys unless they have just been counted.
 pub async fn refresh_keys(replica: &Replica) {
     if replica.store.stored().rules.set.rules().iter().any(Rule::is_keyed) {
-        look_up(replica, Subject::Keys, KEYS_EVERY).await;
+        let own = replica.clone();
+        let counting = async move {
+            let keys = tokio::time::timeout(LOOKUP_PATIENCE, count_keys(&own.driver)).await;
+            keys.into_iter().flatten().for_each(|keys| own.group_values.set_keys(keys));
+            Ok(())
+        };
+        _ = look_up(replica, Subject::Keys, KEYS_EVERY, counting).await;
     }
 }
 
-/// Starts a lookup if one is due and affordable. Then waits for any that is under way, whoever started it.
-async fn look_up(replica: &Replica, subject: Subject, every: Duration) {
-    if replica.group_values.begin_lookup(&subject, every) {
-        // It goes on if this viewer leaves, since others may be waiting for it.
-        let (replica, subject) = (replica.clone(), subject.clone());
-        tokio::spawn(async move {
-            let outcome = tokio::time::timeout(LOOKUP_PATIENCE, ask(&replica.driver, subject.clone())).await;
-            replica.group_values.end_lookup(&replica.store.stored(), subject, outcome.ok().flatten());
-        });
+/// Waits for any lookup that is under way, whoever started it. Then makes one if it is still due.
+async fn look_up(
+    replica: &Replica,
+    subject: Subject,
+    every: Duration,
+    asking: impl Future<Output = Result<(), ApiError>> + Send + 'static,
+) -> Result<(), ApiError> {
+    let values = replica.group_values.clone();
+    while !values.begin_lookup(&subject, every) {
+        if values.wait_for_lookup(&subject).await {
+            return Ok(());
+        }
     }
-    replica.group_values.wait_for_lookup(&subject).await;
+    // It goes on if this viewer leaves, since others may be waiting for it.
+    let asking = tokio::spawn(async move {
+        let outcome = asking.await;
+        values.end_lookup(subject, outcome.is_ok());
+        outcome
+    });
+    asking.await.unwrap_or_else(|_| Err(ApiError::unavailable("this coordinator is stopping")))
+}
+
+/// A group's value is the query for all of its records, with nothing to split them by.
+async fn ask_for_group(
+    replica: &Replica,
+    asker: Asker,
+    stored: &Stored,
+    rule: &Rule,
+    group: Group,
+) -> Result<(), ApiError> {
+    let pass = replica.queries.budgets.admit(asker)?;
+    let wanted =
+        Wanted { group: &group, by: &[], goal: Goal::Top(1), keeps_empty_rows: true, bytes: Wanted::BYTES };
+    let subject =
+        query::Subject::new(stored, &stored.rules.set, rule, wanted).map_err(ApiError::bad_request)?;
+    let found = replica.queries.ask(&replica.driver, &pass, &Arc::new(subject)).await?;
+    let Covers { tick, missing_sites, excluded_sites, problems, .. } = found.covers;
+    let lacking =
+        missing_sites.into_iter().chain(excluded_sites).chain(problems.into_iter().map(|it| it.site));
+    let lacking = Vec::from_iter(std::collections::BTreeSet::from_iter(lacking));
+    let is_seen = found.answered.iter().any(|(_, summary)| summary.rows > 0);
+    let whole = Reading::new(rule, Tick(tick), &found.outcome.total);
+    if !found.answered.is_empty() {
+        replica.group_values.add_reading(
+            rule,
+            group,
+            Reading { is_seen, is_whole: lacking.is_empty(), lacking, ..whole },
+        );
+    }
+    Ok(())
 }
 
 /// Runs for ever.
@@ -141,12 +193,12 @@ fn doubt_of(served: &ServedRule, view: &GroupView) -> Option<Vec<String>> {
     (status.status == State::Uncertain).then_some(status.missing_sites)
 }
 
-async fn ask(driver: &Handle, subject: Subject) -> Option<Outcome> {
-    let id = driver.call(move |machine, now| machine.begin_lookup(now, &subject)).await?.ok()??;
+async fn count_keys(driver: &Handle) -> Option<KeyCounts> {
+    driver.call(|machine, now| machine.count_keys(now)).await?.ok()?;
     loop {
         sleep(LOOKUP_CHECK_EVERY).await;
-        if let Some(outcome) = driver.call(move |machine, now| machine.finish_lookup(now, id)).await? {
-            return Some(outcome);
+        if let Some(keys) = driver.call(|machine, now| machine.counted_keys(now)).await? {
+            return Some(keys);
         }
     }
 }

@@ -17,10 +17,10 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::distance::Apart;
 use crate::driver::Handle;
-use crate::explain::Explainer;
 use crate::group_values::GroupValues;
 use crate::links::{Linked, Peer};
 use crate::outages::Outages;
+use crate::query::Queries;
 use crate::refused_sites::RefusedSites;
 use crate::site_views::SiteViews;
 use crate::source_lists::SourceLists;
@@ -60,7 +60,7 @@ pub struct Replica {
     pub site_views: SiteViews,
     pub source_lists: SourceLists,
     pub group_values: GroupValues,
-    pub explainer: Explainer,
+    pub queries: Arc<Queries>,
     pub outages: Outages,
     /// Whether this replica's event streams go on: see [`StreamGrace`].
     pub in_touch: watch::Sender<bool>,
@@ -86,7 +86,7 @@ impl Replica {
             site_views,
             source_lists: SourceLists::default(),
             group_values: GroupValues::default(),
-            explainer: Explainer::default(),
+            queries: Arc::default(),
             outages: Outages::default(),
             in_touch: watch::Sender::new(false),
             store_read: watch::Sender::new(None),

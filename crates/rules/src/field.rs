@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Decimal;
 
 /// A declared field of a record.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field {
     /// The name that rules use.
     pub name: String,
@@ -18,7 +20,7 @@ pub struct Field {
 }
 
 /// Which records have a field.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Presence {
     /// All of them.
     #[default]
@@ -32,7 +34,7 @@ pub enum Presence {
 }
 
 /// A field's `default`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DefaultValue {
     /// As a group's label would spell it.
     pub text: String,
@@ -61,7 +63,7 @@ impl Field {
 }
 
 /// What a field holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FieldKind {
     /// A number, kept as an integer count of `10^-decimals`.
     Number {

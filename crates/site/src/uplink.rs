@@ -14,10 +14,10 @@ use safezone_rules::RuleSet;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use crate::explain::Explainer;
 use crate::lock;
 use crate::log::reread;
 use crate::metrics::gauge_value;
+use crate::query::Queries;
 use crate::sequencer::seal_aside;
 use crate::shared::Shared;
 use crate::threads::share_out;
@@ -62,7 +62,7 @@ struct Uplink {
     rules: Arc<RuleSet>,
     seed: Seed,
     filler: Option<thread::JoinHandle<()>>,
-    explainer: Explainer,
+    queries: Queries,
     /// For the dialers.
     edition: watch::Sender<Option<Edition>>,
 }
@@ -83,7 +83,7 @@ pub async fn run(shared: Arc<Shared>, membership: &Membership, dialers: impl Fn(
             site: Site::new(boot).with_workers(WORKERS),
             outboxes: vec![None; links.len()],
             filler: None,
-            explainer: Explainer::new(Arc::clone(&shared)),
+            queries: Queries::new(&shared),
             edition,
         };
         let mut event = None;
@@ -134,7 +134,8 @@ impl Uplink {
                 return None;
             }
             let now = core.now();
-            let wants_groups = |rule: &_, tick| self.site.wants_groups(rule, tick);
+            let wants_groups =
+                |rule: &_, tick| self.site.wants_groups(rule, tick) || self.queries.wants_groups(rule, tick);
             let sealed = match seal_aside(core, |core| &mut core.sequencer, now, wants_groups) {
                 Ok(sealed) => sealed,
                 Err(core) => break (now, core.sequencer.horizon()),
@@ -157,6 +158,12 @@ impl Uplink {
     }
 
     fn handle_sealed(&mut self, now: Now, mut sealed: SealedTick) {
+        // The protocol goes on as if nobody had asked.
+        if self.queries.offer(&sealed) {
+            sealed
+                .groups
+                .retain(|(rule, _)| self.site.wants_groups(&sealed.rules.rules()[*rule], sealed.tick));
+        }
         let metrics = &self.shared.metrics;
         let mut intake = lock(&self.shared.intake);
         // A disk that stays full refuses batches whether or not a shipper has tried lately.
@@ -198,7 +205,7 @@ impl Uplink {
                             found.is_some_and(|it| link.try_send(FromSite::Found(it)).is_err())
                         });
                     } else if let (Question::Explain(question), Some(link)) = (&lookup.question, &*outbox) {
-                        self.explainer.ask(lookup.id, question.clone(), link);
+                        self.queries.ask(lookup.id, question, link);
                     } else {
                         outbox.take_if(|link| {
                             link.try_send(FromSite::Found(self.site.look_up(lookup))).is_err()

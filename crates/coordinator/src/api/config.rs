@@ -129,7 +129,7 @@ pub async fn apply(
 }
 
 /// `None` for a whole configuration, as GET gives it, which replaces every namespace.
-fn namespace_to_replace(asked: Option<String>, source: &str) -> Result<Option<String>, ApiError> {
+pub(super) fn namespace_to_replace(asked: Option<String>, source: &str) -> Result<Option<String>, ApiError> {
     let name = asked.as_deref().unwrap_or(DEFAULT_NAMESPACE);
     check_name("namespace", name).map_err(ApiError::bad_request)?;
     match (namespaces_in(source).into_iter().find(|other| *other != name), &asked) {

@@ -8,15 +8,10 @@ use bytes::Bytes;
 use safezone_net::http::ApiError;
 use safezone_protocol::store::Stored;
 
+use super::query::{self, Caller};
 use super::{Answer, Shared, groups, rules};
-use crate::explain::Subject;
 use crate::json::{ExplainChoices, ExplainRequest, Explanation};
-
-/// A reader may not make a replica hold more.
-pub const MAX_BODY_BYTES: usize = 16 << 10;
-
-const TOP_DEFAULT: usize = 10;
-const TOP_MAX: usize = 1000;
+use crate::query::{explain, rows};
 
 /// Splits the window of a rule, or of one of its groups, by declared fields and site labels. The sites read their logs for it.
 #[utoipa::path(post, path = "/v1/rules/{name}/explain", operation_id = "explain", params(("name" = String, Path)),
@@ -25,29 +20,33 @@ const TOP_MAX: usize = 1000;
         (status = 200, body = Explanation),
         (status = 400, description = "The body names no group of this rule, or a field that is not declared"),
         (status = 404, description = "No such rule is running"),
-        (status = 429, description = "The budget that all readers share is spent"),
+        (status = 429, description = "The token's budget is spent, and Retry-After says for how long"),
         (status = 503, description = "The leader cannot be asked"),
     ),
 )]
-pub async fn explain(State(api): Shared, Path(name): Path<String>, body: Bytes) -> Answer<Explanation> {
+pub async fn explain(
+    State(api): Shared,
+    Path(name): Path<String>,
+    caller: Caller,
+    body: Bytes,
+) -> Answer<Explanation> {
     let stored = api.replica.store.stored();
     let rule = rules::find(&stored, &name)?;
-    let example = r#"write one such as {"by": ["origin", "site.region"]}"#;
-    let request: ExplainRequest = serde_json::from_slice(if body.is_empty() { b"{}" } else { &body })
-        .map_err(|error| ApiError::bad_request(format!("the body cannot be read: {error}; {example}")))?;
+    let example = r#"{"by": ["origin", "site.region"]}"#;
+    let request: ExplainRequest =
+        query::read(if body.is_empty() { b"{}" } else { &body }, example).map_err(ApiError::bad_request)?;
     let group = request.group.filter(|values| !values.is_empty());
     let group = group.map(|values| groups::named_group(rule, &values)).transpose()?;
     let by = if request.by.is_empty() { &rule.explain_by } else { &request.by };
-    let top = request.top.unwrap_or(TOP_DEFAULT);
+    let top = rows::top(request.top).map_err(ApiError::bad_request)?;
     if by.is_empty() {
         let names = names(&stored).join(", ");
         return Err(ApiError::bad_request(format!("say in `by` what to split by: any of {names}")));
-    } else if !(1..=TOP_MAX).contains(&top) {
-        return Err(ApiError::bad_request(format!("`top` goes from 1 to {TOP_MAX}")));
     }
-    let subject =
-        Subject::new(&stored, rule, group.unwrap_or_default(), by, top).map_err(ApiError::bad_request)?;
-    api.replica.explainer.explain_call(&api.replica.driver, subject).await.map(Json)
+    let pass = api.replica.queries.budgets.admit(caller.asker())?;
+    explain::for_a_call(&api.replica, &pass, (&stored, rule), (&group.unwrap_or_default(), by, top))
+        .await
+        .map(Json)
 }
 
 /// What a rule's window can be split by. No site is asked.

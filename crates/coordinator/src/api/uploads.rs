@@ -53,6 +53,15 @@ pub async fn read(
     Ok(Request::from_parts(head, read_within(body, &room, bytes_max).await?.into()))
 }
 
+/// The same for a call that never edits.
+pub async fn read_for_a_reader(
+    State(uploads): State<Uploads>,
+    request: Request,
+) -> Result<Request, ApiError> {
+    let (head, body) = request.into_parts();
+    Ok(Request::from_parts(head, read_within(body, &uploads.for_dry_runs, EDIT_BYTES_MAX).await?.into()))
+}
+
 async fn read_within(body: Body, room: &Arc<Semaphore>, bytes_max: usize) -> Result<Bytes, ApiError> {
     let charge = |bytes: usize| room.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok();
     let (mut chunks, mut bytes) = (body.into_data_stream(), 0);

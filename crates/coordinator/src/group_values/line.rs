@@ -82,10 +82,6 @@ impl Line {
         !self.points.is_empty() || self.latest.tick >= oldest
     }
 
-    pub fn points(&self) -> usize {
-        self.points.len()
-    }
-
     pub fn latest(&self) -> &Reading {
         &self.latest
     }

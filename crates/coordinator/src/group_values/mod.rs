@@ -1,20 +1,16 @@
 //! The values of groups, and how many keys each rule has. Only the leader knows them, and only in memory.
 
-mod budget;
 mod line;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use safezone_protocol::lookup::{KeyCount, Outcome, Subject};
-use safezone_protocol::store::Stored;
+use safezone_protocol::lookup::{KeyCount, KeyCounts};
 use safezone_protocol::{Group, GroupView, Tick};
 use safezone_rules::Rule;
-use safezone_store::render;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use self::budget::Budget;
 pub use self::line::{Line, Reading};
 
 /// The points of all lines together, which take 24 bytes each. In a storm every line gets shorter.
@@ -24,6 +20,15 @@ const POINTS_MAX: usize = 1_000_000;
 /// this many stay.
 const ENDED_LINES: usize = 5000;
 
+/// What the sites are asked about.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Subject {
+    /// One group of the rule with this fingerprint.
+    Group(u64, Group),
+    /// How many keys each keyed rule has.
+    Keys,
+}
+
 #[derive(Clone, Default)]
 pub struct GroupValues(watch::Sender<Known>);
 
@@ -31,10 +36,9 @@ pub struct GroupValues(watch::Sender<Known>);
 struct Known {
     /// By the rule's fingerprint, so that a rule that is redefined starts afresh.
     lines: HashMap<u64, HashMap<Group, Line>>,
-    keys: BTreeMap<u64, KeyCount>,
+    keys: KeyCounts,
     /// When the sites were last asked about each subject, and whether that lookup is over.
     asked: HashMap<Subject, (Instant, bool)>,
-    budget: Budget,
     lookups: u64,
 }
 
@@ -54,34 +58,43 @@ impl GroupValues {
         self.0.borrow().lookups
     }
 
-    /// Whether the sites have been asked about a subject in the last hour.
-    pub fn has_asked(&self, subject: &Subject) -> bool {
-        self.0.borrow().asked.contains_key(subject)
-    }
-
-    /// Pays for a lookup, if one is due and affordable. If this gives true, [`Self::end_lookup`] must follow.
+    /// Begins a lookup, unless the last is under way or began less than `every` ago. [`Self::end_lookup`] must then follow.
     pub fn begin_lookup(&self, subject: &Subject, every: Duration) -> bool {
         self.0.send_if_modified(|known| {
-            let last = known.asked.get(subject);
             let begins =
-                last.is_none_or(|(at, _)| at.elapsed() >= every) && known.budget.take(last.is_none());
+                known.asked.get(subject).is_none_or(|(at, is_over)| *is_over && at.elapsed() >= every);
             if begins {
                 known.asked.insert(subject.clone(), (Instant::now(), false));
-                known.lookups += 1;
             }
             begins
         })
     }
 
-    /// Takes in what a lookup found, if anything.
-    pub fn end_lookup(&self, stored: &Stored, subject: Subject, outcome: Option<Outcome>) {
-        self.0.send_modify(|known| known.take(stored, subject, outcome));
+    /// If the sites were not asked, the next lookup may begin at once.
+    pub fn end_lookup(&self, subject: Subject, were_asked: bool) {
+        self.0.send_modify(|known| {
+            known.lookups += u64::from(were_asked);
+            if let Some((at, _)) = known.asked.remove(&subject).filter(|_| were_asked) {
+                known.asked.insert(subject, (at, true));
+            }
+        });
     }
 
-    /// Waits for any lookup of a subject that is under way.
-    pub async fn wait_for_lookup(&self, subject: &Subject) {
+    pub fn set_keys(&self, keys: KeyCounts) {
+        self.0.send_modify(|known| known.keys = keys);
+    }
+
+    /// Takes in what the sites have said of a group.
+    pub fn add_reading(&self, rule: &Rule, group: Group, reading: Reading) {
+        self.0.send_modify(|known| {
+            Line::extend(known.lines.entry(rule.fingerprint).or_default().entry(group), reading);
+        });
+    }
+
+    /// Waits for any lookup of a subject that is under way. True if the sites were asked.
+    pub async fn wait_for_lookup(&self, subject: &Subject) -> bool {
         let is_over = |known: &Known| known.asked.get(subject).is_none_or(|(_, is_over)| *is_over);
-        let _ = self.0.subscribe().wait_for(is_over).await;
+        self.0.subscribe().wait_for(is_over).await.is_ok_and(|known| known.asked.contains_key(subject))
     }
 
     /// Takes in what the leader has of a rule's groups anyway.
@@ -112,37 +125,12 @@ impl GroupValues {
 }
 
 impl Known {
-    fn take(&mut self, stored: &Stored, subject: Subject, outcome: Option<Outcome>) {
-        self.asked.entry(subject.clone()).and_modify(|(_, is_over)| *is_over = true);
-        match (subject, outcome) {
-            (Subject::Keys, Some(Outcome::Keys(keys))) => self.keys = keys,
-            (Subject::Group(fingerprint, group), Some(Outcome::Group(found))) => {
-                let mut rules = stored.rules.set.rules().iter();
-                let Some(rule) = rules.find(|rule| rule.fingerprint == fingerprint) else { return };
-                for found in found {
-                    let reading = Reading {
-                        is_seen: found.known_at > 0,
-                        is_whole: found.lacking.is_empty(),
-                        lacking: found
-                            .lacking
-                            .iter()
-                            .map(|&site| render::name(site, &stored.fleet))
-                            .collect(),
-                        ..Reading::new(rule, found.tick, &found.sums)
-                    };
-                    Line::extend(self.lines.entry(fingerprint).or_default().entry(group.clone()), reading);
-                }
-            }
-            _ => {}
-        }
-    }
-
     /// Drops what is older than an hour, and the oldest points if there are too many.
     fn age(&mut self, now: Tick) {
         let room = POINTS_MAX / self.lines.values().map(HashMap::len).sum::<usize>().max(1);
         self.lines.values_mut().for_each(|lines| lines.retain(|_, line| line.age(now, room)));
         self.lines.retain(|_, lines| !lines.is_empty());
-        self.asked.retain(|_, (at, _)| at.elapsed() < Duration::from_secs(3600));
+        self.asked.retain(|_, (at, _)| at.elapsed() < Duration::from_secs(60));
     }
 }
 

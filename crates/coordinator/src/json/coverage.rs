@@ -43,7 +43,7 @@ pub struct Keys {
 /// One group's latest value, and its chart.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct GroupValue {
-    /// The latest that is known. Null if the sites could not be asked, or none answered.
+    /// The latest that is known. Null if no site answered.
     pub latest: Option<GroupReading>,
     /// Whether that is as recent as it can be had. If not, the budget is spent or the sites do not answer.
     pub fresh: bool,

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::Covers;
+
 /// What to explain.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -36,10 +38,6 @@ pub struct Explanation {
     pub group: BTreeMap<String, String>,
     /// What the window is split by.
     pub by: Vec<String>,
-    /// The last tick of the window.
-    pub tick: u64,
-    /// If the window reaches back further than the sites can read their logs, the first tick that counts.
-    pub cut_short_at_tick: Option<u64>,
     /// The records of all rows, also of those that are left out.
     pub records: u64,
     /// The rule's value over them.
@@ -50,14 +48,9 @@ pub struct Explanation {
     pub proved: bool,
     /// How many of the first rows no row that is left out can beat.
     pub proved_rows: usize,
-    /// How many sites answered.
-    pub sites: usize,
-    /// The sites that did not, whose records are left out.
-    pub missing_sites: Vec<String>,
-    /// The same for those that are away for maintenance.
-    pub excluded_sites: Vec<String>,
-    /// Why a site gave no rows although it was reached, or what the log of one that answered lacks.
-    pub problems: Vec<SiteProblem>,
+    /// What they cover.
+    #[serde(flatten)]
+    pub covers: Covers,
 }
 
 /// The records that have one combination of values.
@@ -73,13 +66,4 @@ pub struct ExplainedRow {
     pub value_without: Option<f64>,
     /// Whether they push the value across its limit, rather than hold it back.
     pub pushes_across: bool,
-}
-
-/// What is wrong at one site.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct SiteProblem {
-    /// Its name.
-    pub site: String,
-    /// What it is.
-    pub detail: String,
 }

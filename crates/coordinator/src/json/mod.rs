@@ -4,6 +4,7 @@ mod admin;
 mod coverage;
 mod explain;
 mod fleet;
+mod query;
 mod sources;
 mod tables;
 mod trend;
@@ -12,10 +13,14 @@ pub use admin::{Applied, Confirmed, Leader, RunningConfig, Switch};
 pub use coverage::{
     Coverage, GroupReading, GroupSeries, GroupValue, Keys, RuleCoverage, WorstGroup, WorstGroups,
 };
-pub use explain::{ExplainChoices, ExplainRequest, ExplainedRow, Explanation, SiteProblem};
+pub use explain::{ExplainChoices, ExplainRequest, ExplainedRow, Explanation};
 pub use fleet::{
     AuditPass, FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, SavedFleet,
     SavedSite, Site, SiteDetail, Sites,
+};
+pub use query::{
+    Cost, Covers, Order, Preview, PreviewRequest, PreviewedRule, QueryAnswer, QueryRequest, QueryRow,
+    SiteProblem, WorstRow,
 };
 pub use safezone_store::json::*;
 pub use sources::{Retirement, Source, SourceState, Sources};

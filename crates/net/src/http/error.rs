@@ -15,6 +15,7 @@ pub struct ApiError {
     /// What was wrong, and what to do next.
     pub message: String,
     is_withheld: bool,
+    retry_after_s: u64,
 }
 
 /// Marks a response in place of which the server closes the connection.
@@ -29,7 +30,7 @@ pub(crate) struct ErrorBody {
 impl ApiError {
     /// An error with any status. 429 and 503 also say `Retry-After: 1`.
     pub fn new(status: StatusCode, message: impl Into<String>) -> Self {
-        Self { status, message: message.into(), is_withheld: false }
+        Self { status, message: message.into(), is_withheld: false, retry_after_s: 1 }
     }
 
     /// The same, but the client gets no answer and its connection is closed. This is for a call that may yet take
@@ -37,6 +38,11 @@ impl ApiError {
     #[must_use]
     pub fn withheld(self) -> Self {
         Self { is_withheld: true, ..self }
+    }
+
+    /// 429, with this many seconds in `Retry-After`.
+    pub fn too_many(retry_after_s: u64, message: impl Into<String>) -> Self {
+        Self { retry_after_s, ..Self::new(StatusCode::TOO_MANY_REQUESTS, message) }
     }
 
     /// 400.
@@ -58,7 +64,7 @@ impl ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let passing = matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
-        let retry = passing.then_some([(RETRY_AFTER, "1")]);
+        let retry = passing.then_some([(RETRY_AFTER, self.retry_after_s)]);
         let withheld = self.is_withheld.then_some(Extension(Withheld));
         (self.status, retry, withheld, Json(ErrorBody { error: self.message })).into_response()
     }

@@ -4,9 +4,6 @@ use safezone_rules::GroupKey;
 
 use crate::Tick;
 
-/// The most ticks that one question names. A site keeps its groups for no more.
-pub const MAX_TICKS: usize = 8;
-
 /// How many hashes stand for a site's keys. Up to this many keys are counted exactly, and more to within about 6%.
 pub const SAMPLED_KEYS: usize = 256;
 
@@ -22,7 +19,7 @@ pub struct Lookup {
 /// What a [`Lookup`] asks. Rules go by their fingerprints.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Question {
-    /// One group's sums at some ticks.
+    /// One group's sums at some ticks. Only a leader of release 0.2.0 asks this, and a standby still relays it.
     Sums {
         /// Its rule.
         rule: u64,
@@ -33,7 +30,7 @@ pub enum Question {
     },
     /// Which keys each of these rules has.
     Keys(Vec<u64>),
-    /// A question of `safezone-explain`, which the daemon answers from the log, in its own time.
+    /// A question of `safezone-query`, which the daemon answers in its own time.
     Explain(Opaque),
 }
 

@@ -1,7 +1,7 @@
 //! What someone who is looking can learn from the sites, and that the protocol goes on as if they were not.
 
-use safezone_protocol::lookup::{GroupReading, KeyCount, Outcome, Subject};
-use safezone_protocol::{Group, GroupView, SiteId};
+use safezone_protocol::lookup::{KeyCount, KeyCounts};
+use safezone_protocol::{GroupView, SiteId};
 
 use crate::stage::{CALM, SKEWED, Stage, config};
 
@@ -14,19 +14,12 @@ fn calm(coordinators: u8, options: &str) -> Stage {
     stage
 }
 
-fn look_up(stage: &mut Stage, subject: &Subject) -> Outcome {
+fn count_keys(stage: &mut Stage) -> KeyCounts {
     let (leader, now) = stage.first();
-    let id = leader.begin_lookup(now, subject).unwrap().unwrap();
+    leader.count_keys(now).unwrap();
     stage.run(1_500);
     let (leader, now) = stage.first();
-    leader.finish_lookup(now, id).unwrap()
-}
-
-fn readings(stage: &mut Stage, name: &str, value: &str) -> Vec<GroupReading> {
-    let subject =
-        Subject::Group(stage.rules().rules()[0].fingerprint, Group([(name.into(), value.into())].into()));
-    let Outcome::Group(readings) = look_up(stage, &subject) else { panic!("these are not a group's sums") };
-    readings
+    leader.counted_keys(now).unwrap()
 }
 
 fn held(stage: &mut Stage) -> Vec<GroupView> {
@@ -34,52 +27,23 @@ fn held(stage: &mut Stage) -> Vec<GroupView> {
     stage.first().0.groups(rule, Default::default()).unwrap().0
 }
 
-/// A customer's latest sums, how many sites know it, and which are left out.
-fn latest(stage: &mut Stage, customer: &str) -> (Vec<i128>, usize, Vec<SiteId>) {
-    let GroupReading { sums, known_at, lacking, .. } = readings(stage, "customer", customer).pop().unwrap();
-    (sums, known_at, lacking.into_iter().collect())
-}
-
 #[test]
-fn a_calm_key_is_added_up_over_the_sites_and_an_unknown_one_is_known_nowhere() {
-    let mut stage = calm(1, "");
-    assert_eq!(latest(&mut stage, "acme"), (vec![2_500, 7], 3, vec![]));
-    assert_eq!(latest(&mut stage, "acne"), (vec![0, 0], 0, vec![]));
-}
-
-#[test]
-fn one_lookup_gives_the_last_minute_of_a_rule_with_a_long_for() {
-    let ticks: Vec<_> =
-        readings(&mut calm(1, "for = '1m'"), "customer", "acme").iter().map(|it| it.tick).collect();
-    assert_eq!(ticks.last().unwrap().since(ticks[0]), 630);
-}
-
-#[test]
-fn a_lookup_goes_through_a_standby_and_names_a_site_that_does_not_answer() {
+fn keys_are_counted_through_a_standby_and_without_a_site_that_does_not_answer() {
     let mut stage = calm(3, "");
+    stage.set(1, "cogs", [10, 0]);
     stage.cut_off.insert((1, 0));
     stage.run(30_000);
-    assert_eq!(latest(&mut stage, "acme"), (vec![2_500, 7], 3, vec![]));
+    let keys = |stage: &mut Stage| Vec::from_iter(count_keys(stage).values().map(|it| it.keys));
+    assert_eq!(keys(&mut stage), [3]);
     stage.cut_off.extend([(1, 1), (1, 2)]);
-    assert_eq!(latest(&mut stage, "acme"), (vec![2_000, 0], 2, vec![SiteId(1)]));
+    assert_eq!(keys(&mut stage), [2]);
 }
 
 #[test]
-fn a_site_with_too_many_keys_cannot_say_that_it_has_never_seen_one() {
-    let mut stage = calm(1, "");
-    stage.crowded = Some(2);
-    stage.run(5_000);
-    assert_eq!(latest(&mut stage, "acne").2, [SiteId(2)]);
-    assert_eq!(latest(&mut stage, "acme").2, []);
-}
-
-#[test]
-fn every_site_has_its_name_for_a_label_and_a_group_of_labels_is_asked_only_of_its_own_sites() {
+fn every_site_has_its_name_for_a_label() {
     let mut stage = Stage::with_config(1, &config("10s", "by = ['site.name']\nsites = \"name != 'site-2'\""));
     stage.windows = [CALM, SKEWED, SKEWED];
     stage.run(5_000);
-    assert_eq!(readings(&mut stage, "site.name", "site-1").pop().unwrap().sums[..2], SKEWED);
-    assert_eq!(readings(&mut stage, "site.name", "site-2"), []);
     let groups: Vec<_> = held(&mut stage).iter().map(|it| it.id.group.to_string()).collect();
     assert_eq!(groups, [r#"{site.name="site-0"}"#, r#"{site.name="site-1"}"#]);
 }
@@ -90,7 +54,7 @@ fn keys_are_counted_once_however_many_sites_have_them() {
     stage.set(2, "cogs", [10, 0]);
     stage.run(3_000);
     let counts = [(stage.rules().rules()[0].fingerprint, KeyCount { keys: 3, is_exact: true })];
-    assert_eq!(look_up(&mut stage, &Subject::Keys), Outcome::Keys(counts.into()));
+    assert_eq!(count_keys(&mut stage), counts.into());
 }
 
 #[test]
@@ -110,12 +74,8 @@ fn a_lookup_changes_nothing_else_that_is_said() {
         let mut stage = calm(3, "");
         stage.set(0, "bolt", [1_000, 900]);
         if looks {
-            let subject = Subject::Group(
-                stage.rules().rules()[0].fingerprint,
-                Group([("customer".into(), "bolt".into())].into()),
-            );
             let (leader, now) = stage.first();
-            leader.begin_lookup(now, &subject).unwrap();
+            leader.count_keys(now).unwrap();
         }
         stage.run(30_000)
     };

@@ -6,6 +6,7 @@ mod freshness;
 mod groups;
 mod limits;
 mod merge;
+mod query;
 mod rules;
 mod sources;
 
@@ -17,6 +18,7 @@ use toml::Spanned;
 use self::fields::FieldEntry;
 use self::forms::{OtherForm, Visible};
 pub use self::freshness::{DurationField, Freshness};
+pub(crate) use self::query::{compile_query, usual_window};
 use self::rules::{RuleEntry, Rules};
 pub use self::sources::SourcePolicy;
 use crate::compile::Dialect;

@@ -9,7 +9,7 @@ use super::Recipe;
 use super::columns::{Columns, Lane, Sink};
 use super::mask::{CHUNK_RECORDS, Mask};
 use crate::group::SEPARATOR;
-use crate::{Batch, Decimal, Dictionary, Field, FieldKind, GroupBy, GroupKey, KeyRef, Rule, RuleSet};
+use crate::{Batch, Decimal, Dictionary, Field, FieldKind, KeyRef, Rule, RuleSet};
 
 /// A longer value is cut to this, and followed by `…` and its hash, so that any row fits a message.
 const MAX_VALUE_BYTES: usize = 1024;
@@ -37,16 +37,15 @@ pub trait SplitRows {
 }
 
 impl Split {
-    /// Splits a rule of `rules` by the fields at these indexes. With a `key`, only that group's records count.
-    pub fn new(rules: &RuleSet, rule: &Rule, key: Option<&GroupKey>, by: &[usize]) -> Self {
+    /// Splits a rule of `rules` by the fields at these indexes. Only the records count that have the values
+    /// in `pins`, which are of fields that the rule reads.
+    pub fn new(rules: &RuleSet, rule: &Rule, pins: &[(usize, &str)], by: &[usize]) -> Self {
         let field = |index: usize| rules.fields()[index].clone();
-        let key_fields = rule.by.iter().filter_map(GroupBy::field);
-        let group = key_fields.clone().zip(key.into_iter().flat_map(GroupKey::values));
         Self {
             recipe: Arc::clone(&rule.recipe),
             by: by.iter().map(|&index| (index, field(index))).collect(),
-            group: group.map(|(index, value)| (index, field(index), value.to_owned())).collect(),
-            fields: rule.fields.iter().chain(by).copied().chain(key_fields).collect(),
+            group: pins.iter().map(|&(index, value)| (index, field(index), value.to_owned())).collect(),
+            fields: rule.fields.iter().chain(by).copied().collect(),
         }
     }
 

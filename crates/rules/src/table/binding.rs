@@ -87,6 +87,13 @@ impl Limits {
         self.of_row(self.bound.as_ref().and_then(|it| it.table.row(key.values().nth(it.places.in_key)?)))
     }
 
+    /// The limit that a value crosses if it crosses that of any key.
+    pub fn loosest(&self) -> Limit {
+        let rows = self.bound.iter().flat_map(|it| it.table.rows()).filter_map(|row| self.of_row(Some(row)));
+        let looser = |one: Limit, other: Limit| if other.is_across(one.threshold()) { other } else { one };
+        rows.map(|own| own.limit).fold(self.rule.default_limit().limit, looser)
+    }
+
     /// Whether it has the very table that `other` has.
     pub fn has_table_of(&self, other: &Self) -> bool {
         let [ours, theirs] = [self, other].map(|it| it.bound.as_ref().map(|bound| Arc::as_ptr(&bound.table)));

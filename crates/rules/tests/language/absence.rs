@@ -185,7 +185,7 @@ fn an_empty_column_reads_as_one_in_which_every_record_lacks_the_field() {
                     groups.push((key.as_bytes().to_vec(), sums.to_vec()))
                 });
             }
-            Split::new(rules, rule, None, &[1, 2]).add(batch, &vec![true; rule.windows.len()], &mut rows);
+            Split::new(rules, rule, &[], &[1, 2]).add(batch, &vec![true; rule.windows.len()], &mut rows);
         }
         (pane, groups, rows, rules.lacking(batch), rules.excess_weight(batch))
     };

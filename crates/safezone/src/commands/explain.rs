@@ -1,15 +1,12 @@
 //! `safezone explain`.
 
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{ExplainRequest, ExplainedRow, Explanation};
+use safezone_coordinator::json::{ExplainRequest, ExplainedRow};
 use safezone_net::ClientArgs;
-use safezone_protocol::TICK_MS;
 
+use super::query::{printable, unproved, warnings};
 use super::status::parse_label;
 use crate::print;
-
-/// How many sites a warning names.
-const SITES_NAMED: usize = 10;
 
 /// Say why: split a rule's or a group's window by fields, and show the rows that do most to take its value across
 #[derive(clap::Args)]
@@ -53,39 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     print::columns(
         [head.collect()].into_iter().chain(explanation.rows.iter().map(line)).chain([all]).collect(),
     )?;
-    warnings(&explanation).for_each(|warning| eprintln!("warning: {warning}"));
+    let warnings = warnings(&explanation.covers).chain(unproved(explanation.proved, explanation.proved_rows));
+    warnings.for_each(|warning| eprintln!("warning: {warning}"));
     Ok(())
-}
-
-/// Values come from records, and must not steer the terminal.
-fn printable(text: &str) -> String {
-    text.chars().map(|it| if it.is_control() { it.escape_default().to_string() } else { it.into() }).collect()
-}
-
-fn warnings(explanation: &Explanation) -> impl Iterator<Item = String> {
-    let sites = |names: &[String], what: &str| {
-        let more = names.len().checked_sub(SITES_NAMED + 1).map(|more| format!(" and {} more", more + 1));
-        let named = names[..names.len().min(SITES_NAMED)].join(", ");
-        (!names.is_empty()).then(|| format!("left out, as {what}: {named}{}", more.unwrap_or_default()))
-    };
-    let short = explanation.cut_short_at_tick.map(|first| {
-        let minutes = (explanation.tick + 1).saturating_sub(first) * TICK_MS / 60_000;
-        format!("only the last {minutes} minutes count, as the sites' logs do not reach over the window")
-    });
-    let unproved = (!explanation.proved).then(|| {
-        format!(
-            "each row is exact, but only the first {} are proved to be the top ones",
-            explanation.proved_rows
-        )
-    });
-    let problems = explanation.problems.iter().take(SITES_NAMED);
-    [
-        sites(&explanation.missing_sites, "missing"),
-        sites(&explanation.excluded_sites, "away for maintenance"),
-        short,
-        unproved,
-    ]
-    .into_iter()
-    .flatten()
-    .chain(problems.map(|it| format!("{}: {}", it.site, printable(&it.detail))))
 }

@@ -9,6 +9,7 @@ mod coordinator;
 mod demo;
 mod explain;
 mod local;
+mod query;
 mod rules;
 mod scrape;
 mod site;
@@ -31,6 +32,7 @@ safezone_cli::commands! {
 
     // Operate it.
     Status => status,
+    Query => query,
     Explain => explain,
     Watch => watch,
     Rules => rules,

@@ -31,6 +31,7 @@ mod own_limits;
 mod package;
 mod pages;
 mod prometheus;
+mod query;
 mod readers;
 mod regions;
 mod releases;

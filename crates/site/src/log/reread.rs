@@ -1,4 +1,4 @@
-//! Reads the logged records again, for new rules, audits and explanations.
+//! Reads the logged records again, for new rules, audits and queries.
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
@@ -201,7 +201,9 @@ impl<V: Visitor> Reader<'_, V> {
     fn add(&mut self, group: &BatchGroup<'_>, translation: Option<&Translation>) -> Option<()> {
         for (position, stamp, batch) in group.iter() {
             let (fields, records) = (self.logged_rules.fields(), batch.accepted as usize);
-            let is_needed = |field| translation.is_some() || self.visitor.needs(field);
+            let needs = |field| self.visitor.needs(field);
+            let is_needed =
+                |field| translation.map_or_else(|| needs(field), |it| it.made_of(field).any(needs));
             if columns::unpack_some(batch.columns, records, fields, is_needed, &mut self.logged)?.has_ages {
                 self.visitor.has_ages(group.tick);
             }

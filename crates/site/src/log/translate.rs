@@ -39,6 +39,13 @@ impl Translation {
         Self { columns: new.fields().iter().map(source).collect() }
     }
 
+    /// The new fields that come from an old one.
+    pub fn made_of(&self, old: usize) -> impl Iterator<Item = usize> {
+        let is_from =
+            move |source: &Option<(usize, _)>| source.as_ref().is_some_and(|(column, _)| *column == old);
+        self.columns.iter().enumerate().filter(move |(_, source)| is_from(source)).map(|(field, _)| field)
+    }
+
     /// Fills `new`. A value that cannot be known is absent, and `lacks` is called with its field's index.
     pub fn apply(&self, old: &Batch, new: &mut Batch, mut lacks: impl FnMut(usize)) {
         new.records = old.records;

@@ -110,7 +110,7 @@ fn beat(rules: &RuleSet) -> String {
     }
 }
 
-fn traffic(estimate: Estimate) -> String {
+pub(super) fn traffic(estimate: Estimate) -> String {
     let rate = |per_s| format!("{}/s ({} a day)", size(per_s), size(per_s * SECONDS_A_DAY));
     let (calm, busy) = (rate(estimate.calm_bytes_per_s), rate(estimate.busy_bytes_per_s));
     if calm == busy {
@@ -121,7 +121,7 @@ fn traffic(estimate: Estimate) -> String {
 }
 
 /// A number of bytes with two significant digits, since an estimate has no more.
-fn size(bytes: f64) -> String {
+pub(super) fn size(bytes: f64) -> String {
     let unit = 10f64.powf(bytes.max(10.0).log10().floor() - 1.0);
     let rounded = (bytes / unit).round() * unit;
     let prefixes = [(1e9, "GB"), (1e6, "MB"), (1e3, "kB")];

@@ -3,6 +3,7 @@
 mod apply;
 mod check;
 mod import;
+mod preview;
 mod test;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub struct Args {
 enum Action {
     Check(check::Args),
     Test(test::Args),
+    Preview(preview::Args),
     Apply(apply::Args),
     Import(import::Args),
 }
@@ -32,6 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::Check(args) => check::run(args),
         Action::Test(args) => test::run(args),
+        Action::Preview(args) => preview::run(args),
         Action::Apply(args) => apply::run(args),
         Action::Import(args) => import::run(args),
     }

@@ -128,6 +128,14 @@ async fn any_of_10000_customers_has_a_true_chart_and_value_and_sites_are_asked_o
     let points: Vec<_> = unwatched.iter().map(|claim| (claim.tick.since(left_at), claim.value)).collect();
     let is_charted = points.iter().any(|(_, value)| *value == in_prometheus);
     assert!(points.len() >= 3 && is_charted, "the chart has {points:?}, and Prometheus {in_prometheus}");
+    // A page gives its times in seconds, and the API says which tick of that second was shown.
+    for claim in &mut claims {
+        let same_second =
+            chart(&claim.customer).await.into_iter().filter(|it| it.tick.0 / 10 == claim.tick.0 / 10);
+        let nearest = same_second
+            .min_by(|a, b| (a.value - claim.value).abs().total_cmp(&(b.value - claim.value).abs()));
+        claim.tick = nearest.map_or(claim.tick, |it| it.tick);
+    }
     claims.extend(unwatched.into_iter().chain(chart(calm).await));
 
     let (evidence, _cluster) = trial.finish().await.unwrap();
@@ -171,7 +179,8 @@ async fn read_page(browser: &Browser, customer: &str) -> Vec<Claim> {
     browser.evaluate("document.querySelector('.chart').focus()").await;
     let dots = "document.querySelector('.chart .exact').getAttribute('d').split('M').length - 1";
     let mut shown = BTreeMap::new();
-    for _ in 0..browser.evaluate(dots).await.as_u64().unwrap() {
+    let has_two = async || browser.evaluate(dots).await.as_u64().filter(|dots| *dots >= 2);
+    for _ in 0..wait_until("the chart has a second point", PATIENCE, has_two).await.unwrap() {
         let before = browser.text(".legend output").await;
         browser.press(LEFT).await;
         let moves = async || Some(browser.text(".legend output").await).filter(|point| *point != before);

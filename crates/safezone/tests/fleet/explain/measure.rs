@@ -16,7 +16,7 @@ fn spec(sites: usize) -> Result<Spec> {
 }
 
 /// The messages and the bytes on the coordinator's links so far, both ways.
-async fn traffic(cluster: &Cluster) -> Result<[f64; 2]> {
+pub async fn traffic(cluster: &Cluster) -> Result<[f64; 2]> {
     let text = cluster
         .http()
         .get(format!("{}/metrics", cluster.url(Node::Coordinator(0))))
@@ -49,7 +49,7 @@ async fn time_each_question(cluster: &Cluster, sites: usize) -> Result<()> {
             let answer = explain(cluster, 0, "errors", &question).await?;
             let (took, after) = (began.elapsed(), traffic(cluster).await?);
             let [messages, bytes] = [0, 1].map(|nth| (after[nth] - before[nth]) / sites as f64);
-            let (records, proved, answered) = (answer.records, answer.proved_rows, answer.sites);
+            let (records, proved, answered) = (answer.records, answer.proved_rows, answer.covers.sites);
             println!(
                 "  {took:.2?}, {messages:.1} messages and {bytes:.0} bytes a site; {records} records, {answered} sites, {proved} rows proved"
             );

@@ -1,6 +1,6 @@
 //! `explain`, against a count of the records that were sent.
 
-mod measure;
+pub mod measure;
 mod pages;
 
 use std::collections::HashMap;
@@ -120,7 +120,7 @@ async fn all_are_present(cluster: &Cluster) -> Result<()> {
 /// Checks that the rows are exact over the sites that are not missing, and that they are the top ones.
 fn check(answer: &Explanation, records: &[Record], top: usize) {
     let counts = |record: &&Record| {
-        !answer.missing_sites.contains(&format!("site-{}", record.site))
+        !answer.covers.missing_sites.contains(&format!("site-{}", record.site))
             && answer.group.get("customer").is_none_or(|customer| customer == record.customer)
     };
     let mut truth: HashMap<Vec<Option<String>>, (u64, u64)> = HashMap::new();
@@ -168,7 +168,7 @@ async fn any_replica_gives_exact_rows_and_names_the_sites_that_are_down() -> Res
     let check_all = async |cluster: &Cluster, missing: &[&str]| {
         for (nth, question) in questions.iter().enumerate() {
             let answer = explain(cluster, nth % 3, "errors", question).await?;
-            assert_eq!(answer.missing_sites, missing);
+            assert_eq!(answer.covers.missing_sites, missing);
             check(&answer, &records, serde_json::from_value(question["top"].clone())?);
         }
         anyhow::Ok(())
@@ -184,7 +184,7 @@ async fn any_replica_gives_exact_rows_and_names_the_sites_that_are_down() -> Res
     cluster[Node::Site(2)].resume();
     cluster.restart(Node::Site(1)).await?;
     let is_whole =
-        async || explain(&cluster, 0, "errors", &questions[0]).await.ok().filter(|it| it.sites == 4);
+        async || explain(&cluster, 0, "errors", &questions[0]).await.ok().filter(|it| it.covers.sites == 4);
     wait_until("the sites are back", PATIENCE, is_whole).await?;
     check_all(&cluster, &[]).await
 }
@@ -199,7 +199,7 @@ async fn the_top_of_a_million_values_is_exact() -> Result<()> {
     check(&explain(&cluster, 0, "errors", &question).await?, &records, 10);
     cluster[Node::Site(0)].kill();
     let answer = explain(&cluster, 0, "errors", &question).await?;
-    assert_eq!(answer.missing_sites, ["site-0"]);
+    assert_eq!(answer.covers.missing_sites, ["site-0"]);
     check(&answer, &records, 10);
     Ok(())
 }
@@ -216,7 +216,7 @@ async fn the_window_ends_no_sooner_than_the_tick_of_any_site_that_is_not_missing
         tokio::time::sleep(std::time::Duration::from_millis((160 - unix_ms() % 100) % 100)).await;
         let at_the_site = safezone_protocol::Tick::at(unix_ms() + ahead_ms);
         let explained = async || explain(&cluster, 0, "errors", &json!({"by": ["status"]})).await.ok();
-        let tick = wait_until("it is explained", PATIENCE, explained).await?.tick;
+        let tick = wait_until("it is explained", PATIENCE, explained).await?.covers.tick;
         assert!(tick >= at_the_site.0, "the window ends before the site's tick");
     }
     Ok(())
@@ -238,17 +238,18 @@ async fn only_the_window_counts_and_a_field_that_the_log_lacks_is_owned_up_to() 
     let counts = |it: &Explanation| Vec::from_iter(it.rows.iter().map(|row| json!([row.values, row.value])));
     assert_eq!(counts(&explain(&cluster, 0, "recent", &by_status).await?), [json!([{"status": "503"}, 1.0])]);
     let long = explain(&cluster, 0, "errors", &by_status).await?;
-    assert_eq!((long.records, long.cut_short_at_tick, long.problems.len()), (7, None, 0));
+    assert_eq!((long.records, long.covers.cut_short_at_tick, long.covers.problems.len()), (7, None, 0));
 
     let file = cluster.dir().join("edited.toml");
     let fields = "fields = { status.type = 'number', pop = { type = 'string', required = false } }";
     std::fs::write(&file, format!("{fields}\n{rules}"))?;
     safezone(&["rules", "apply", file.to_str().unwrap(), "--url", &any_coordinator(&cluster)]);
     let by_pop = json!({"by": ["pop"]});
-    let has_answered = async || explain(&cluster, 0, "errors", &by_pop).await.ok().filter(|it| it.sites == 1);
+    let has_answered =
+        async || explain(&cluster, 0, "errors", &by_pop).await.ok().filter(|it| it.covers.sites == 1);
     let answer = wait_until("the site has the field", PATIENCE, has_answered).await?;
     assert_eq!(counts(&answer), [json!([{"pop": null}, 7.0])]);
-    assert_eq!(answer.problems[0].detail, "the older part of its log lacks the field pop");
+    assert_eq!(answer.covers.problems[0].detail, "the older part of its log lacks the field pop");
     Ok(())
 }
 

@@ -1,0 +1,148 @@
+//! One query's rounds, from the choice of its tick to what they have found.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use safezone_protocol::lookup::Route;
+use safezone_protocol::timing::{BEAT_STEP_TICKS, MAX_PRESENT_LEAD_MS};
+use safezone_protocol::{Now, SiteId, SiteView, Tick};
+use safezone_query::{Answer, Inquiry, Question, Scope, UNREADABLE};
+use tokio::task::block_in_place;
+use tokio::time::Instant;
+
+use super::rounds::{Deposed, Rounds};
+use super::{Findings, Subject};
+use crate::driver::Handle;
+
+/// How long it waits for the sites' scans, and for each other round.
+const SCAN_PATIENCE: Duration = Duration::from_secs(10);
+const ROUND_PATIENCE: Duration = Duration::from_secs(3);
+
+/// No round begins later than this.
+const LAST_ROUND: Duration = Duration::from_secs(14);
+
+/// Every site keeps the records of this many ticks, and can read them in time.
+const SURE_TICKS: u64 = 6000;
+
+/// The sites that were asked and are left out, each with why unless it was silent.
+pub type Missing = BTreeMap<SiteId, Option<String>>;
+
+/// `None` if a site needs its log, and may not read it.
+pub async fn inquire(
+    driver: &Handle,
+    rounds: &mut Rounds<'_>,
+    subject: &Subject,
+    may_read_logs: bool,
+) -> Result<Option<Findings>, Deposed> {
+    rounds.keep_pace().await;
+    let views = driver.call(|machine, now| Some((machine.sites(now).ok()?, machine.now(now)))).await;
+    let ((views, now), began) = (views.flatten().ok_or(Deposed)?, Instant::now());
+    let present = views.iter().filter(|view| view.present);
+    let (sites, classes): (Vec<_>, Vec<_>) =
+        present.filter_map(|it| Some((it, subject.class_of(it.site)?))).unzip();
+    let tick = last_tick(subject, now);
+    let due = began + Duration::from_millis(tick.end_ms().saturating_sub(now.unix_ms));
+    let mut missing = Missing::new();
+    let since = since(rounds, subject, &sites, tick, &mut missing).await?;
+    let scope = Scope { since: since.unwrap_or_default().0, tick: tick.0, ..subject.scope.clone() };
+    let condition = subject.condition_over(&scope);
+    let mut inquiry = Inquiry::new(subject.goal, condition.clone(), &classes, subject.budget(sites.len()));
+    (0..sites.len())
+        .filter(|index| missing.contains_key(&sites[*index].site))
+        .for_each(|it| inquiry.give_up(it));
+
+    let (mut requests, mut first_round) = (inquiry.next_round(), None);
+    while !requests.is_empty() && began.elapsed() < LAST_ROUND {
+        let asked = Vec::from_iter(requests.iter().map(|(index, _)| *index));
+        let question = |(index, request): (usize, _)| {
+            let SiteView { site, via, .. } = *sites[index];
+            match first_round {
+                // The first try may have come too late for the running sums, since the leader's own link is dead.
+                None if may_read_logs && scope.running.is_some() => {
+                    (site, Route::Every, Question::Begin(scope.clone().into(), request))
+                }
+                None => (site, Route::Via(via), Question::Begin(scope.clone().into(), request)),
+                Some(id) => (site, Route::Via(via), Question::More(id, request)),
+            }
+        };
+        let patience = if first_round.is_none() && may_read_logs { SCAN_PATIENCE } else { ROUND_PATIENCE };
+        let questions = Vec::from_iter(requests.into_iter().map(question));
+        let mut answers = rounds.ask(questions.into_iter(), due, patience).await?;
+        first_round.get_or_insert(rounds.id);
+        if !may_read_logs && answers.values().any(|answer| *answer == Answer::NeedsLog) {
+            return Ok(None);
+        }
+        // Adding up a fleet's rows can take a tenth of a second.
+        requests = block_in_place(|| {
+            for index in asked {
+                let malformed = |why: &str| Some(why.to_owned());
+                let taken = match answers.remove(&sites[index].site) {
+                    Some(Answer::Begun(summary, reply)) => {
+                        inquiry.take(index, Some(summary), reply).map_err(malformed)
+                    }
+                    Some(Answer::More(reply)) => inquiry.take(index, None, reply).map_err(malformed),
+                    other => Err(other.map(why_missing)),
+                };
+                if let Err(why) = taken {
+                    inquiry.give_up(index);
+                    missing.insert(sites[index].site, why);
+                }
+            }
+            inquiry.next_round()
+        });
+        if !requests.is_empty() {
+            rounds.keep_pace().await;
+        }
+    }
+    let summary =
+        |(index, view): (usize, &&SiteView)| Some(((*view).clone(), inquiry.summary(index)?.clone()));
+    let answered = Vec::from_iter(sites.iter().enumerate().filter_map(summary));
+    let covers = subject.covers(now, (since, tick), &answered, missing);
+    Ok(Some(Findings { covers, outcome: block_in_place(|| inquiry.outcome()), condition, answered }))
+}
+
+/// A site has a running rule's sums only as it seals a tick, so that must be to come. It has keys only at some ticks.
+fn last_tick(subject: &Subject, now: Now) -> Tick {
+    if subject.scope.running.is_none() {
+        return now.tick();
+    }
+    let step = if subject.scope.query.by.is_empty() { 1 } else { BEAT_STEP_TICKS };
+    Tick(Tick::at(now.unix_ms + MAX_PRESENT_LEAD_MS).0.next_multiple_of(step))
+}
+
+/// The first tick that counts, if the window reaches back further than some site can read its log.
+async fn since(
+    rounds: &mut Rounds<'_>,
+    subject: &Subject,
+    sites: &[&SiteView],
+    tick: Tick,
+    missing: &mut Missing,
+) -> Result<Option<Tick>, Deposed> {
+    if subject.rule.span_ticks() <= SURE_TICKS || subject.scope.running.is_some() {
+        return Ok(None);
+    }
+    let questions =
+        Vec::from_iter(sites.iter().map(|view| (view.site, Route::Via(view.via), Question::Reach)));
+    let (mut answers, mut latest) =
+        (rounds.ask(questions.into_iter(), Instant::now(), ROUND_PATIENCE).await?, Tick(0));
+    for view in sites {
+        match answers.remove(&view.site) {
+            Some(Answer::Reach(first)) => latest = latest.max(Tick(first)),
+            other => _ = missing.insert(view.site, other.map(why_missing)),
+        }
+    }
+    Ok(Some(latest.min(tick + 1 - SURE_TICKS)).filter(|since| since.0 > subject.rule.span_at(tick.0).start))
+}
+
+fn why_missing(answer: Answer) -> String {
+    match answer {
+        Answer::Refused(why) if why == UNREADABLE => {
+            "it runs another release than the leader, and cannot answer until both are upgraded".into()
+        }
+        Answer::Refused(why) => why,
+        Answer::Working => "it could not make its rows in time".into(),
+        Answer::Reach(_) | Answer::NeedsLog | Answer::Begun(..) | Answer::More(_) => {
+            "it answered another question".into()
+        }
+    }
+}

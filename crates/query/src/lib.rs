@@ -1,0 +1,28 @@
+//! Finds the top rows of a window, while the records stay at the sites. No I/O or clock.
+//!
+//! A [`Scope`] says what to add up. Each site makes its [`Rows`], from its log or from the sums of a running rule, and a
+//! [`Witness`] answers for them. The leader's [`Inquiry`] then finds the fleet's best rows in a few rounds, by Cao and Wang's
+//! uniform threshold algorithm (TPUT). That needs a score which adds up over sites. A ratio has none, so it is scored by its
+//! margin from the last row of the top, in the zone that would prove a rule with that limit safe.
+
+mod inquiry;
+mod message;
+mod plan;
+mod ranking;
+pub mod rates;
+mod running;
+mod score;
+mod standings;
+mod table;
+#[cfg(test)]
+mod tests;
+mod weights;
+mod witness;
+
+pub use inquiry::{Inquiry, Outcome, Row};
+pub use message::{Answer, MAX_MESSAGE_BYTES, Question, Reply, Request, Scope, Summary, UNREADABLE};
+pub use plan::Plan;
+pub use ranking::Goal;
+pub use running::flaw_in_words;
+pub use table::{RowList, Table};
+pub use witness::{Rows, Witness};

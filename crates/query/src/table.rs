@@ -1,0 +1,159 @@
+//! One site's window, split into rows.
+
+use std::hint::black_box;
+
+use hashbrown::HashTable;
+use safezone_rules::sums::SplitRows;
+use safezone_rules::{GroupKey, KeyRef};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Rows;
+
+/// So many rows are looked up together, so that their cache misses overlap.
+const LOOKED_UP_AT_ONCE: usize = 64;
+
+/// Rows in the order in which they came. A key may have several.
+#[derive(Debug)]
+pub struct RowList {
+    dims: usize,
+    /// All keys, end to end, and where each begins and the last ends.
+    keys: Vec<u8>,
+    bounds: Vec<usize>,
+    sums: Vec<i128>,
+}
+
+impl SplitRows for RowList {
+    fn row(&mut self, key: KeyRef) -> usize {
+        self.keys.extend_from_slice(key.as_bytes());
+        self.bounds.push(self.keys.len());
+        self.sums.resize(self.sums.len() + self.dims, 0);
+        self.len() - 1
+    }
+
+    fn sums(&mut self) -> &mut [i128] {
+        &mut self.sums
+    }
+}
+
+impl RowList {
+    /// No rows, for a rule with so many sums.
+    pub fn new(dims: usize) -> Self {
+        Self { dims, keys: Vec::new(), bounds: vec![0], sums: Vec::new() }
+    }
+
+    /// Removes every row, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.keys.clear();
+        self.bounds.truncate(1);
+        self.sums.clear();
+    }
+
+    fn len(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
+    fn key(&self, row: usize) -> KeyRef<'_> {
+        KeyRef::new(&self.keys[self.bounds[row]..self.bounds[row + 1]])
+    }
+
+    fn sums_of(&self, row: usize) -> &[i128] {
+        &self.sums[row * self.dims..][..self.dims]
+    }
+}
+
+/// The sums for each key.
+#[derive(Debug)]
+pub struct Table {
+    /// Keys come from outside, so whoever sends them must not know their hashes.
+    seed: u64,
+    /// Each row's index, and half of its key's hash.
+    index: HashTable<(u32, u32)>,
+    rows: RowList,
+}
+
+/// The table takes a slot from the low bits, and a tag from the high ones.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl Table {
+    /// A table with no rows, for a rule with so many sums.
+    pub fn new(dims: usize, seed: u64) -> Self {
+        Self { seed, index: HashTable::new(), rows: RowList::new(dims) }
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let RowList { keys, bounds, sums, .. } = &self.rows;
+        keys.len() + size_of_val(&sums[..]) + size_of_val(&bounds[..]) + 9 * self.index.capacity()
+    }
+
+    /// Adds the rows of another.
+    pub fn merge(&mut self, other: &Self) {
+        self.add(&other.rows);
+    }
+
+    /// Adds some rows.
+    pub fn add(&mut self, more: &RowList) {
+        for start in (0..more.len()).step_by(LOOKED_UP_AT_ONCE) {
+            let theirs = start..more.len().min(start + LOOKED_UP_AT_ONCE);
+            let mut hashes = [0; LOOKED_UP_AT_ONCE];
+            hashes.iter_mut().zip(theirs.clone()).for_each(|(hash, row)| *hash = self.hash(more.key(row)));
+            self.preload(&hashes[..theirs.len()]);
+            for (theirs, hash) in theirs.zip(hashes) {
+                let start = self.row(more.key(theirs), hash) * more.dims;
+                let sums = self.rows.sums[start..].iter_mut().zip(more.sums_of(theirs));
+                sums.for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
+            }
+        }
+    }
+
+    /// Brings the rows that these hashes likely stand for into the cache. No load of one pass waits for another.
+    fn preload(&self, hashes: &[u32]) {
+        let (RowList { dims, keys, bounds, sums }, mut rows) = (&self.rows, [0; LOOKED_UP_AT_ONCE]);
+        for (row, &hash) in rows.iter_mut().zip(hashes) {
+            *row =
+                self.index.find(widen(hash), |(_, known)| *known == hash).map_or(0, |(row, _)| *row as usize);
+        }
+        black_box(rows.map(|row| bounds[row]).map(|start| keys.get(start).copied()));
+        black_box(rows.map(|row| sums.get(row * dims).copied()));
+    }
+
+    fn row(&mut self, key: KeyRef, hash: u32) -> usize {
+        self.find(key, hash).unwrap_or_else(|| {
+            let row = self.rows.row(key);
+            let index = u32::try_from(row).expect("the caller bounds a table's memory");
+            self.index.insert_unique(widen(hash), (index, hash), |(_, hash)| widen(*hash));
+            row
+        })
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "half of a hash is a hash")]
+    fn hash(&self, key: KeyRef) -> u32 {
+        xxh3_64_with_seed(key.as_bytes(), self.seed) as u32
+    }
+
+    fn find(&self, key: KeyRef, hash: u32) -> Option<usize> {
+        let is_it = |&(row, known): &(u32, u32)| known == hash && self.rows.key(row as usize) == key;
+        self.index.find(widen(hash), is_it).map(|(row, _)| *row as usize)
+    }
+}
+
+impl Rows for Table {
+    fn slots(&self) -> usize {
+        self.rows.len()
+    }
+
+    fn each(&self, visit: &mut dyn FnMut(usize, &[i128])) {
+        self.rows.sums.chunks(self.rows.dims).enumerate().for_each(|(slot, sums)| visit(slot, sums));
+    }
+
+    fn entry(&self, slot: usize) -> (GroupKey, Vec<i128>) {
+        (self.rows.key(slot).to_key(), self.rows.sums_of(slot).to_vec())
+    }
+
+    fn slot_of(&self, key: &GroupKey) -> Option<usize> {
+        let key = KeyRef::new(key.as_bytes());
+        self.find(key, self.hash(key))
+    }
+}
