@@ -32,3 +32,9 @@ The old version now stops with the commit. The cost is that the rule is UNCERTAI
 
 Namespaces had to declare a field alike, so [a new import was refused beside an old one](bugs/new-import-is-refused-beside-an-old-one.md).
 A default is applied as a rule reads a field, and is not in the log, so namespaces may now differ in it. The type and the parsing must still agree.
+
+## A new field reaches the sites after the answer
+
+The review's `digit_field_never_pages` applies a rule over a new field, and sends records at once. In 1 of 16 runs on a busy machine, and in none of 16 at b222729a, the first batch reached its site before the edit did.
+That batch lacked the field for good, so the rule was UNCERTAIN for a window. Both builds have the race, and any script that deploys a rule and then tests it would meet it.
+An edit of a field is now answered once every present site runs it, or after the deadline of a cut. Other edits do not wait, since sites work those out from their logs.

@@ -1,8 +1,10 @@
 # After a restore, a page that had opened since the backup resolved while its failure went on
 
-**Partly fixed.** The pager's own timers are gone. In [a generation](../generations.md) an old page ends once its alert is SAFE and each site has been heard since the restore, even one on maintenance:
+**Fixed.** The pager's own timers are gone. In [a generation](../generations.md) an old page ends once its alert is SAFE and each site has been heard since the restore, even one on maintenance:
 `an_old_page_waits_for_a_site_that_is_missing_or_on_maintenance_unless_an_operator_confirms_the_store`.
-By reading, it can still end before the one repeat, if the failing site returns with an empty window and its shipper names no source, so that nothing shows a hole.
+On real processes it still ended 0.12 s before the one repeat, when the failing site returned with an empty window half a second before its shipper.
+A site now counts as seen only once it has no growing hole, and the rule has been judged since: `an_old_page_waits_for_a_site_that_has_returned_until_its_shippers_have_too`.
+Waiting until the hole has left the window was weighed. After a power cut every site has one, so every finished page would stay open for up to a day. What is left is a bias in the guarantees.
 
 ## Before that
 

@@ -1,6 +1,6 @@
 # A new site read records by its old seed file
 
-**Partly fixed.** It asks the coordinators for the running rules first.
+**Fixed.** It asks the coordinators for the running rules first.
 
 Found by the outside review of ff81bee6, as `new_site_reads_records_by_its_old_seed_file`.
 
@@ -28,4 +28,6 @@ See `a_member_that_learns_late_of_a_new_path_does_not_count_what_it_read_meanwhi
 
 The rules that read the field say `lacks_field` for one whole window, however short the absence was. Taking only the misread stretch out of a checkpoint, by negative panes, was weighed: a keyed table would keep the keys that the wrong path had made up.
 
-**What is still left.** The edition has the last edit of any kind. If another was made within a lease of the site's return, as when a retired site restarts just as it is added, the site takes the path's edit for as new. The store would have to keep when each path last changed.
+**Two edits.** The edition has the last edit of any kind, so a site took a path's edit for new if another was made within a lease of its return.
+The store now lists when a `path` or the `weight_field` was edited, and an order names the first of those since the site's own edition.
+The first edit of any rule since then would have needed no list, but costs a site its sums of a field for a path that changed just as it returned. `a_member_that_has_missed_two_edits_goes_by_the_time_of_the_one_that_changed_a_path` has both cases.

@@ -85,6 +85,8 @@ pub struct Lineage {
     pub generation: Generation,
     /// The last is the one in force. A store that has had no edit lists none.
     pub editions: Vec<Edition>,
+    /// When a field's `path` or the `weight_field` was edited, the oldest first.
+    pub reading_edits: Vec<Tick>,
     /// Any edition from before this tick counts as known.
     pub known_before: Tick,
     /// The latest edition that sites run and the store lacks, with one such site. While there is one, the store is behind.
@@ -172,6 +174,17 @@ impl Lineage {
             .windows(2)
             .rfind(|pair| !pair[0].has_tables_of(pair[1]))
             .map_or(Tick(0), |pair| pair[1].since)
+    }
+
+    /// Records are to be read otherwise from this tick on.
+    pub(crate) fn note_reading_edit(&mut self, tick: Tick) {
+        self.reading_edits.push(tick);
+        self.reading_edits.drain(..self.reading_edits.len().saturating_sub(EDITIONS_MAX));
+    }
+
+    /// Since when a site that follows this edition has been reading its records otherwise than the fleet, if it has.
+    pub(crate) fn misread_since(&self, edition: Edition) -> Option<Tick> {
+        self.reading_edits.iter().copied().find(|tick| *tick > edition.since)
     }
 
     /// A maintenance has been cut short, or a rule's earlier version has ceased to decide. Were the store to lose that, it would

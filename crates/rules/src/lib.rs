@@ -117,6 +117,11 @@ impl RuleSet {
         self.fields.iter().filter(differs).map(|field| field.name.clone()).collect()
     }
 
+    /// Whether both sets take a record's weight, and the fields that they share, from the same places.
+    pub fn reads_like(&self, other: &Self) -> bool {
+        self.weight_field() == other.weight_field() && self.fields_read_otherwise_by(other).is_empty()
+    }
+
     /// What can be made of its batches if the columns of these fields are not to be believed. Those lose their names, and the
     /// rules that read them are left out.
     #[must_use]

@@ -9,7 +9,9 @@ use safezone_net::link::{Dialer, Membership};
 use safezone_protocol::message::lookup::{Answer, Found, Lookup, Question};
 use safezone_protocol::message::{FromSite, Order, ToSite};
 use safezone_protocol::site::{Output, Site};
-use safezone_protocol::{Caveat, CoordinatorId, Edition, Now, SealedTick, TICK_MS, Workers, source_lists};
+use safezone_protocol::{
+    Caveat, CoordinatorId, Edition, Now, SealedTick, TICK_MS, Tick, Workers, source_lists,
+};
 use safezone_rules::RuleSet;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -241,7 +243,7 @@ impl Uplink {
         }
         if self.seed == Seed::Checked
             && order.rules_digest != self.rules.digest()
-            && self.has_missed(order.edition)
+            && self.has_missed(order.misread_since.unwrap_or(order.edition.since))
         {
             self.seed = Seed::Unchecked;
         }
@@ -251,18 +253,16 @@ impl Uplink {
     }
 
     /// Whether it has taken batches for over a lease since an edit, by rules from before it.
-    fn has_missed(&self, edit: Edition) -> bool {
-        self.edition.borrow().is_some_and(|own| own.since < edit.since)
-            && lock(&self.shared.core).sequencer.last_stamp()
-                > Some(edit.since + self.rules.lease_ms() / TICK_MS)
+    fn has_missed(&self, edit: Tick) -> bool {
+        self.edition.borrow().is_some_and(|own| own.since < edit)
+            && lock(&self.shared.core).sequencer.last_stamp() > Some(edit + self.rules.lease_ms() / TICK_MS)
     }
 
     fn check_seed(&mut self, rules: &Arc<RuleSet>) {
         if self.seed != Seed::Unchecked {
             return;
         }
-        let weighs_alike = self.rules.weight_field() == rules.weight_field();
-        self.seed = if weighs_alike && self.rules.fields_read_otherwise_by(rules).is_empty() {
+        self.seed = if self.rules.reads_like(rules) {
             Seed::Checked
         } else {
             self.shared.inbox.ask(|requests| requests.corrected_seed = Some(Arc::clone(rules)));

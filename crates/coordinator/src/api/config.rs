@@ -125,7 +125,13 @@ pub async fn apply(
         }
         replace(api, stored, rules, incidents, call).await
     };
-    api.make(call, 0, change).await
+    let is_dry_run = call.is_dry_run;
+    let applied = api.clone().make(call, 0, change).await?;
+    let is_of_a_field = |it: &Difference| matches!(it.subject, safezone_rules::Subject::Field(_));
+    if !is_dry_run && applied.differences.iter().any(is_of_a_field) {
+        api.until_sites_run(applied.version).await;
+    }
+    Ok(applied)
 }
 
 /// `None` for a whole configuration, as GET gives it, which replaces every namespace.

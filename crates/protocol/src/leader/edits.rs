@@ -73,6 +73,11 @@ impl Leader {
         self.edits.fleet = Some(fleet);
     }
 
+    pub fn do_sites_run(&self, version: u64) -> bool {
+        self.rules.version >= version
+            && (self.sites.is_store_behind() || self.sites.do_all_run(self.rules.set.digest()))
+    }
+
     pub fn refusal(&self) -> Option<&Refusal> {
         self.edits.refusal.as_ref()
     }

@@ -6,7 +6,7 @@ use super::Leader;
 use super::overlaps::deciding;
 use super::rules::Monitored;
 use crate::monitor::Scope;
-use crate::{Epoch, Now, Recollection, Review, Tick};
+use crate::{Epoch, Gaps, Now, Recollection, Review, Tick};
 
 impl Leader {
     /// What the sites remember, if it shows that the store was restored. This term then decides nothing more, and the claim of
@@ -49,10 +49,17 @@ impl Leader {
     }
 
     /// Tells the store which rules and regions have been judged afresh. Old pages end by this, so it follows their alerts' states.
-    pub(super) fn store_review(&mut self) {
+    pub(super) fn store_review(&mut self, now: Now) {
         let Review::Pending(known) = &self.publisher.lineage().generation.review else { return };
         if self.sites.is_store_behind() {
             return;
+        }
+        for it in deciding(&self.running).iter().flat_map(|running| &running.monitored) {
+            let monitor = it.monitor();
+            let gaps = self.scopes[it.scope].gaps(monitor.index(), monitor.rule(), now.tick());
+            if gaps.values().any(Gaps::is_growing) {
+                self.unseen_until.insert(monitor.names().digest(), now.tick());
+            }
         }
         let is_stored = |it: &Monitored| {
             !it.monitor().is_interrupted() && !self.publisher.has_unsent_states(&it.monitor().rule().name)
@@ -64,6 +71,7 @@ impl Leader {
                 !monitor.has_lost_its_past()
                     && monitor.summary().is_some()
                     && monitor.blind_spot(scope).is_none()
+                    && monitor.watermark().as_ref() > self.unseen_until.get(&monitor.names().digest())
                     && scope.excluded.iter().all(|site| self.sites.follows_term(*site))
             };
             known.contains(&monitor.names().digest())

@@ -39,6 +39,7 @@ pub(super) fn order(leader: u8) -> Order {
         rules: None,
         edition: Default::default(),
         replaces_edition: false,
+        misread_since: None,
         stored: Default::default(),
         version: 1,
         since: 0,

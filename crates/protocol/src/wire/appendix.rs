@@ -11,6 +11,7 @@ const GAP_SIZES: u8 = 3;
 const SOURCES: u8 = 4;
 const FLEET_ID: u8 = 15;
 const RECOLLECTION: u8 = 16;
+const MISREAD_SINCE: u8 = 21;
 
 /// The appended fields of a message.
 pub trait Appendix {
@@ -97,7 +98,10 @@ impl Appendix for PeerMessage {
 impl Appendix for ToSite {
     fn put_appendix(&self, writer: &mut Writer<'_>) {
         match self {
-            Self::Order(order) => order.stored.put_appendix(writer),
+            Self::Order(order) => {
+                order.stored.put_appendix(writer);
+                writer.append(MISREAD_SINCE, &order.misread_since);
+            }
             Self::Witness(stored) => stored.put_appendix(writer),
             _ => {}
         }
@@ -105,7 +109,11 @@ impl Appendix for ToSite {
 
     fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
         match self {
-            Self::Order(order) => order.stored.get_appendix(reader),
+            Self::Order(order) => {
+                order.stored.get_appendix(reader)?;
+                order.misread_since = reader.appended(MISREAD_SINCE, Reader::section)?;
+                Ok(())
+            }
             Self::Witness(stored) => stored.get_appendix(reader),
             _ => Ok(()),
         }

@@ -156,6 +156,29 @@ fn an_old_page_waits_for_a_site_that_is_missing_or_on_maintenance_unless_an_oper
 }
 
 #[test]
+fn an_old_page_waits_for_a_site_that_has_returned_until_its_shippers_have_too() {
+    for (options, still_fails) in [("", true), ("", false), ("for = '20s'", true), ("for = '20s'", false)] {
+        let (mut stage, [_, before, _]) = paged(1, options);
+        stage.cut_off.insert((1, 0));
+        stage.restore(before);
+        stage.run(30_000);
+        stage.windows[1] = CALM;
+        stage.note_downtime(1, 30_000);
+        stage.cut_off.clear();
+        stage.restart(1);
+        stage.run(25_000);
+        assert!(!stage.back_up().may_end_older_page(&plain()), "{options}");
+        stage.end_downtime(1);
+        stage.windows[1] = if still_fails { SKEWED } else { CALM };
+        for _ in 0..2_500 {
+            stage.run(10);
+            assert!(!(still_fails && stage.back_up().may_end_older_page(&plain())), "{options}");
+        }
+        assert_eq!(stage.back_up().may_end_older_page(&plain()), !still_fails, "{options}");
+    }
+}
+
+#[test]
 fn each_keys_old_page_ends_by_itself_and_that_of_a_rule_which_is_gone_ends_with_the_last() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}recover_at = 0.05"));
     stage.run(5_000);

@@ -122,6 +122,7 @@ pub fn ask(nth: u64, distance: Distance) -> Order {
         rules: None,
         edition: Default::default(),
         replaces_edition: false,
+        misread_since: None,
         stored: Default::default(),
         version: 3 + nth,
         since: 2 + nth,
@@ -337,6 +338,7 @@ pub fn order_with_an_edition() -> ToSite {
     ToSite::Order(Order {
         edition: EDITION,
         replaces_edition: true,
+        misread_since: None,
         stored: WITNESSED,
         ..ask(0, Distance::Local)
     })

@@ -59,6 +59,7 @@ impl From<&Lineage> for schema::Lineage {
         Lineage {
             generation,
             editions,
+            reading_edits,
             known_before,
             lost,
             maintenance,
@@ -77,6 +78,7 @@ impl From<&Lineage> for schema::Lineage {
         Self {
             generation: Some(generation.into()),
             editions: editions.iter().map(edition).collect(),
+            reading_edit_ticks: reading_edits.iter().map(|tick| tick.0).collect(),
             known_before_tick: known_before.0,
             lost: lost.map(|(_, lost)| edition(&lost)),
             lost_site: lost.map_or(0, |(site, _)| site.0),
@@ -104,6 +106,7 @@ impl From<schema::Lineage> for Lineage {
         Self {
             generation: stored.generation.map_or(Generation { review, ..Generation::default() }, Into::into),
             editions: stored.editions.into_iter().map(edition).collect(),
+            reading_edits: stored.reading_edit_ticks.into_iter().map(Tick).collect(),
             known_before: Tick(stored.known_before_tick),
             lost: stored.lost.map(|lost| (SiteId(stored.lost_site), edition(lost))),
             maintenance: Tick(stored.maintenance_from_tick)..Tick(stored.maintenance_until_tick),

@@ -114,6 +114,8 @@ pub struct Lineage {
     pub waits_through: std::collections::BTreeMap<u64, u64>,
     #[prost(message, optional, tag = "60")]
     pub generation: Option<super::lineage::StoredGeneration>,
+    #[prost(uint64, repeated, tag = "95")]
+    pub reading_edit_ticks: Vec<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

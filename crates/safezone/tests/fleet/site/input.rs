@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::Instant;
 
 use safezone_net::Security;
 use safezone_net::link::{Dialer, Hello, Traffic};
@@ -343,6 +344,64 @@ async fn a_member_that_learns_late_of_a_new_path_does_not_count_what_it_read_mea
             false => assert_eq!(status(&cluster, "SAFE").await["value"], 1.0),
         }
     }
+}
+
+#[tokio::test]
+async fn a_member_that_has_missed_two_edits_goes_by_the_time_of_the_one_that_changed_a_path() {
+    for is_path_first in [true, false] {
+        let config = format!("lease = '1s'\n{CONFIG}");
+        let mut cluster = fleet(&config, &[]).await;
+        let new_path = config.replace("'number'", "'number', path = 'y'");
+        let first = if is_path_first { new_path.clone() } else { format!("# first\n{config}") };
+        let apply = async |cluster: &Cluster, file: String| {
+            let edit = cluster.http().put(format!("{}/v1/config", cluster.url(COORDINATOR)));
+            edit.body(file).send().await.unwrap().error_for_status().unwrap();
+        };
+        answer(post(&cluster, "/v1/records").body(r#"{"x": 1}"#)).await;
+        status(&cluster, "SAFE").await;
+        cluster[SITE].kill();
+        apply(&cluster, first).await;
+        let late_from = clock::unix_ms() / 100 + 15;
+        cluster[COORDINATOR].pause();
+        cluster.restart(SITE).await.unwrap();
+        let is_late = async || sealed(&cluster).await.filter(|(tick, _)| *tick > late_from);
+        wait_until("a lease has passed since the edit", PATIENCE, is_late).await.unwrap();
+        answer(post(&cluster, "/v1/records").body(r#"{"x": 901, "y": 1}"#)).await;
+        cluster[SITE].kill();
+        cluster[COORDINATOR].resume();
+        let leads = async || cluster.get(COORDINATOR, "/v1/rules/r").await;
+        wait_until("the coordinator leads again", PATIENCE, leads).await.unwrap();
+        apply(&cluster, format!("# second\n{new_path}")).await;
+        cluster.restart(SITE).await.unwrap();
+        match is_path_first {
+            true => expect_a_lacking_field_and_no_incident(&cluster).await,
+            false => assert_eq!(status(&cluster, "FIRING").await["value"], 451.0),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_record_that_is_sent_once_an_edit_has_been_answered_has_its_new_field() {
+    let cluster = fleet(CONFIG, &[]).await;
+    let is_heard = async || {
+        cluster.get(COORDINATOR, "/v1/rules/r").await.filter(|it| it["reason_code"] == "too_few_records")
+    };
+    wait_until("the site is heard", PATIENCE, is_heard).await.unwrap();
+    let file = CONFIG.replace("[fields]", "[fields]\ny = { type = 'number' }")
+        + "[[rule]]\nname = 'new'\nvalue = 'sum(y)'\nabove = 1\n";
+    let edit = cluster.http().put(format!("{}/v1/config", cluster.url(COORDINATOR))).body(file).send();
+    cluster[SITE].pause();
+    let wake = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        cluster[SITE].resume();
+        Instant::now()
+    };
+    let ((edit, answered), woke) = tokio::join!(async { (edit.await, Instant::now()) }, wake);
+    assert!(edit.unwrap().status().is_success() && answered >= woke, "the site did not have the edit");
+    answer(post(&cluster, "/v1/records").body(r#"{"x": 1, "y": 7}"#)).await;
+    let fires =
+        async || cluster.get(COORDINATOR, "/v1/rules/new").await.filter(|it| it["status"] == "FIRING");
+    assert_eq!(wait_until("the new rule fires", PATIENCE, fires).await.unwrap()["value"], 7.0);
 }
 
 #[tokio::test]
