@@ -40,8 +40,13 @@ An alert that was firing is not in the new generation, and may be between its li
 
 - Under `keep_firing_for` the rule is blind for that long, counted from when each site has been heard. This had been tried before and removed, since it leaves every calm key UNCERTAIN for that time.
   It is back because an old page now ends on that SAFE. One wait for the rule replaces a wait for each key.
-- Under `recover_at` sites state every key. **Wrong guess:** that they could go on until an operator confirms. A site with more keys than it may push does not watch those that it leaves out,
-  so the rule would have been blind to new failures. They now stop, and keys that nobody has mentioned stay unknown until `store confirm`. That replaced a priority for such keys at the site, which only moved the bound.
+- Under `recover_at` sites first stated every key. **Wrong guess:** that they could go on until an operator confirms. A site with more keys than it may push does not watch those that it leaves out,
+  so the rule would have been blind to new failures. They were made to stop, and keys that nobody had mentioned stayed unknown until `store confirm`. At 800 sites that was any rule with over 40,000 keys at one site, however healthy.
+- Now the stream's terms carry `recover_at`, and a site pushes only the keys that would have a debt if that were the limit. A key that is beyond it over all sites is so at one of them, so healthy keys cost nothing.
+  Putting the floors themselves under `recover_at` was weighed. It changes what a statement means, for the mirror and for last words too, while a pushed row means the same under any terms.
+  A site says that it had the term, since an earlier release drops it. The stop is left for a site that has no room even for those keys, or is flooded just then.
+- A key that sites still pushed was also taken to have had an alert, under `keep_firing_for`. That was from before the whole rule waited. If its records had all left, no site had its name any more, and each round asked for it six times.
+  Seed 97 of `sim --restores` was 1.6 s late for that. The clause is gone, and the plan is `restore-asks-for-the-name-of-a-key-that-has-left`.
 
 ## What rests on a lost edit
 

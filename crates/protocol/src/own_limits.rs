@@ -57,6 +57,11 @@ struct Tier {
     zones: OnceLock<Option<Box<KeyZones>>>,
 }
 
+/// The zones of a condition with another number for its limit.
+pub(crate) fn zones_at(condition: &Condition, number: f64) -> Option<KeyZones> {
+    Condition { limit: condition.limit.at(number), ..condition.clone() }.key_zones()
+}
+
 impl OwnLimits {
     /// For a rule with this condition, none of whose keys has a limit of its own.
     pub fn new(condition: &Condition) -> Self {
@@ -81,6 +86,12 @@ impl OwnLimits {
     /// In no useful order.
     pub fn ids(&self) -> impl Iterator<Item = KeyId> {
         self.by_id.iter().map(|(id, _)| *id)
+    }
+
+    /// Of the keys' `recover_at` and this `usual` one, that which is furthest on the calm side.
+    pub fn strictest_recover_at(&self, usual: Option<f64>) -> Option<f64> {
+        let all = self.by_id.iter().filter_map(|(_, tier)| tier.own.recover_at).chain(usual);
+        all.reduce(|one, other| if self.condition.limit.at(one).is_across(other) { one } else { other })
     }
 
     pub fn set_number(&mut self, id: KeyId, number: Option<f64>) {

@@ -139,7 +139,14 @@ impl Rig {
             let (share, interval) = (Default::default(), HEARTBEAT_TICKS);
             let section = LedgerOrder {
                 stream: StreamId { session: 1, attempt: tick.0 },
-                terms: Terms { hashing: HASHING, share, interval, from: START, pushes_all: false },
+                terms: Terms {
+                    hashing: HASHING,
+                    share,
+                    interval,
+                    from: START,
+                    pushes_all: false,
+                    recover_at: None,
+                },
                 mirrored: None,
                 every_round: false,
                 credit: 10 + self.failing as u64,

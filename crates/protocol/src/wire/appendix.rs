@@ -1,10 +1,12 @@
 //! The [appended](Writer::append) fields of a report. They follow the whole message, of which the report may not be the end.
 
+use std::collections::BTreeMap;
+
 use super::WireError;
 use super::field::{Reader, Writer};
 use crate::Witnessed;
 use crate::gaps::size_codes;
-use crate::message::{FromSite, PeerMessage, Report, ToSite};
+use crate::message::{FromSite, PeerMessage, Report, RuleIndex, ToSite};
 
 const LATER_STARTS: u8 = 2;
 const GAP_SIZES: u8 = 3;
@@ -12,6 +14,7 @@ const SOURCES: u8 = 4;
 const FLEET_ID: u8 = 15;
 const RECOLLECTION: u8 = 16;
 const MISREAD_SINCE: u8 = 21;
+const RECOVER_AT: u8 = 22;
 
 /// The appended fields of a message.
 pub trait Appendix {
@@ -31,6 +34,8 @@ impl Appendix for Report {
         writer.append(GAP_SIZES, &size_codes(gaps.flat_map(|gaps| gaps.iter())));
         writer.append(SOURCES, &self.input.sources);
         self.witnessed.put_appendix(writer);
+        let ledgers = self.ledgers.iter().filter(|(_, it)| it.has_recover_at);
+        writer.append(RECOVER_AT, &Vec::from_iter(ledgers.map(|(rule, _)| *rule)));
     }
 
     fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
@@ -40,7 +45,11 @@ impl Appendix for Report {
             self.gaps.iter_mut().map(|(_, gaps)| gaps).chain(self.samples.iter_mut().map(|it| &mut it.gaps));
         gaps.flat_map(|gaps| &mut gaps.0).zip(sizes).for_each(|(gap, code)| gap.set_size_code(code));
         self.input.sources = reader.appended(SOURCES, Reader::section)?;
-        self.witnessed.get_appendix(reader)
+        self.witnessed.get_appendix(reader)?;
+        let mut rules: Vec<RuleIndex> = reader.appended(RECOVER_AT, |it| it.section_list(Reader::section))?;
+        rules.sort_unstable();
+        self.ledgers.iter_mut().for_each(|(rule, it)| it.has_recover_at = rules.binary_search(rule).is_ok());
+        Ok(())
     }
 }
 
@@ -101,6 +110,9 @@ impl Appendix for ToSite {
             Self::Order(order) => {
                 order.stored.put_appendix(writer);
                 writer.append(MISREAD_SINCE, &order.misread_since);
+                let numbers =
+                    order.ledgers.iter().filter_map(|(rule, it)| Some((*rule, it.terms.recover_at?)));
+                writer.append(RECOVER_AT, &BTreeMap::from_iter(numbers));
             }
             Self::Witness(stored) => stored.put_appendix(writer),
             _ => {}
@@ -112,6 +124,11 @@ impl Appendix for ToSite {
             Self::Order(order) => {
                 order.stored.get_appendix(reader)?;
                 order.misread_since = reader.appended(MISREAD_SINCE, Reader::section)?;
+                let numbers: BTreeMap<RuleIndex, f64> = reader.appended(RECOVER_AT, Reader::section)?;
+                order
+                    .ledgers
+                    .iter_mut()
+                    .for_each(|(rule, it)| it.terms.recover_at = numbers.get(rule).copied());
                 Ok(())
             }
             Self::Witness(stored) => stored.get_appendix(reader),

@@ -157,7 +157,7 @@ fn an_old_page_waits_for_a_site_that_is_missing_or_on_maintenance_unless_an_oper
 
 #[test]
 fn an_old_page_waits_for_a_site_that_has_returned_until_its_shippers_have_too() {
-    for (options, still_fails) in [("", true), ("", false), ("for = '20s'", true), ("for = '20s'", false)] {
+    for (options, still_fails) in [("", true), ("", false), ("for = '2s'", true), ("for = '2s'", false)] {
         let (mut stage, [_, before, _]) = paged(1, options);
         stage.cut_off.insert((1, 0));
         stage.restore(before);

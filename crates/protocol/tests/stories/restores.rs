@@ -301,16 +301,9 @@ fn answers_for_forgotten_keys(others: usize) -> [Option<&'static str>; 2] {
             *first = first.or(stage.answer_for(key).filter(|it| *it != "UNCERTAIN"));
         }
     }
-    // A key that is left out would not be watched, so the sites do not go on stating them all.
     stage.set(2, "light", [100, 100]);
     stage.run(3_000);
     assert_eq!(stage.answer_for("light"), Some("FIRING"));
-    if others > 64 {
-        assert_eq!(stage.answer_for("other-0"), Some("UNCERTAIN"));
-        let (leader, now) = stage.first();
-        leader.confirm_store(now).unwrap();
-        stage.run(3_000);
-    }
     assert_eq!(stage.answer_for("other-0"), Some("SAFE"));
     answers
 }
@@ -319,4 +312,83 @@ fn answers_for_forgotten_keys(others: usize) -> [Option<&'static str>; 2] {
 fn a_forgotten_key_is_not_safe_although_its_site_has_more_keys_than_it_may_push() {
     assert_eq!(answers_for_forgotten_keys(10), [None; 2]);
     assert_eq!(answers_for_forgotten_keys(1_000), [None; 2]);
+}
+
+/// Each site may state 64 keys.
+fn restored_with_many_keys(rule: &str, set_up: impl Fn(&mut Stage)) -> Stage {
+    let bounds = Bounds { statements: 300, few_keys: 0, ..Bounds::default() };
+    let mut stage = Stage::keyed(1, rule);
+    stage.set_bounds(bounds);
+    stage.keeps_marks = true;
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    stage.run(5_000);
+    set_up(&mut stage);
+    stage.run(5_000);
+    let backup = stage.back_up();
+    stage.restore(stage.back_up());
+    stage.run(5_000);
+    (0..3).for_each(|site| stage.restart(site));
+    stage.restore(backup);
+    stage.set_bounds(bounds);
+    stage
+}
+
+#[test]
+fn after_a_restore_only_the_keys_between_their_two_limits_stay_in_doubt_under_any_kind_of_rule() {
+    let of_table = "above = 0.3\ntable = 't'\nrecover_at = { column = 'most', default = 0.2 }";
+    // The errors of two keys at two of the sites, where they have 1,000 requests each. The first is between, and the second is back.
+    let cases = [
+        ("value = 'mean(status >= 500)'\nabove = 0.1\nrecover_at = 0.05".to_owned(), [90, 20], [90, 0]),
+        (
+            "value = 'mean(status >= 500)'\nabove = 0.1\nrecover_at = 0.05\nfor = '20s'".into(),
+            [90, 20],
+            [90, 0],
+        ),
+        ("value = 'sum(status >= 500)'\nabove = 3000\nrecover_at = 300".into(), [160, 160], [280, 0]),
+        ("value = 'mean(status >= 500)'\nbelow = 0.05\nrecover_at = 0.1".into(), [60, 120], [60, 160]),
+        (format!("value = 'mean(status >= 500)'\n{of_table}"), [90, 20], [90, 0]),
+    ];
+    for (rule, between, back) in cases {
+        let mut stage = restored_with_many_keys(&rule, |stage| {
+            crate::rows::apply_rows(stage, "between,0.05\nback,0.05");
+            let healthy = if rule.contains("below") { 40_000 } else { 0 };
+            for (site, nth) in (0..3).flat_map(|site| (0..500).map(move |nth| (site, nth))) {
+                stage.set(site, &format!("other-{nth}"), [50_000, healthy]);
+            }
+            for (key, errors) in [("between", between), ("back", back)] {
+                (0..2).for_each(|site| stage.set(site, key, [1_000, errors[site]]));
+            }
+        });
+        for _ in 0..300 {
+            stage.run(100);
+            assert!(matches!(stage.answer_for("between"), None | Some("UNCERTAIN")), "{rule}");
+        }
+        let answers = ["between", "back", "other-0"].map(|key| stage.answer_for(key).unwrap());
+        assert_eq!(answers, ["UNCERTAIN", "SAFE", "SAFE"], "{rule}");
+    }
+}
+
+#[test]
+fn no_key_is_safe_after_a_restore_on_the_silence_of_a_site_that_was_not_told_of_recover_at() {
+    let mut stage = restored_with_many_keys(&format!("{ERRORS}recover_at = 0.05"), |stage| {
+        stage.set(1, "solo", [1_000, 0]);
+    });
+    stage.forgery = Some(|report| report.ledgers.iter_mut().for_each(|(_, it)| it.has_recover_at = false));
+    stage.run(30_000);
+    assert_eq!(stage.answer_for("solo"), Some("UNCERTAIN"));
+}
+
+#[test]
+fn a_site_with_too_many_keys_beyond_recover_at_goes_on_watching_and_leaves_the_doubt_to_an_operator() {
+    let mut stage = restored_with_many_keys(&format!("{ERRORS}recover_at = 0.01"), |stage| {
+        (0..500).for_each(|nth| stage.set(1, &format!("other-{nth}"), [50_000, 1_000]));
+    });
+    stage.run(30_000);
+    stage.set(1, "light", [100, 100]);
+    stage.run(3_000);
+    assert_eq!(["light", "other-0"].map(|key| stage.answer_for(key)), [Some("FIRING"), Some("UNCERTAIN")]);
+    let (leader, now) = stage.first();
+    leader.confirm_store(now).unwrap();
+    stage.run(3_000);
+    assert_eq!(stage.answer_for("other-0"), Some("SAFE"));
 }

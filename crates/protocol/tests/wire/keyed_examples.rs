@@ -20,7 +20,8 @@ fn chunk(nth: u64) -> Chunk {
 }
 
 pub fn report() -> FromSite {
-    let ledgers = vec![(2, LedgerReport { stream: STREAM, start: 4, chunk: chunk(1) })];
+    let ledgers =
+        vec![(2, LedgerReport { stream: STREAM, start: 4, has_recover_at: false, chunk: chunk(1) })];
     FromSite::Report(Report { ledgers, ..pushed(0, vec![1]) })
 }
 
@@ -34,6 +35,7 @@ pub fn orders() -> [ToSite; 3] {
                 interval: 15,
                 from: Tick(18_000_000_135),
                 pushes_all: false,
+                recover_at: None,
             },
             mirrored: None,
             every_round: nth == 2,

@@ -105,6 +105,24 @@ fn a_sites_later_starts_follow_the_released_bytes_and_pass_a_standby() {
 }
 
 #[test]
+fn what_restores_and_missed_edits_add_follows_the_released_bytes_and_passes_a_standby() {
+    let ([ToSite::Order(mut order), ..], FromSite::Report(mut report)) =
+        (keyed_examples::orders(), keyed_examples::report())
+    else {
+        panic!("those are an order and a report");
+    };
+    let released = [send([ToSite::Order(order.clone())]), send([FromSite::Report(report.clone())])].concat();
+    (order.misread_since, order.ledgers[0].1.terms.recover_at) = (Some(Tick(7)), Some(0.05));
+    report.ledgers[0].1.has_recover_at = true;
+    assert!(send([ToSite::Order(order.clone())])[0].starts_with(&released[0]));
+    assert!(send([FromSite::Report(report.clone())])[0].starts_with(&released[1]));
+    send([
+        PeerMessage::Down(SiteId(0), ToSite::Order(order)),
+        PeerMessage::Up(SiteId(0), report, Relayed::default()),
+    ]);
+}
+
+#[test]
 fn a_link_names_the_fleet_only_when_that_changes() {
     let report = |fleet| {
         let mut report = examples::report_with_an_edition();

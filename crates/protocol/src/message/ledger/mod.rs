@@ -64,7 +64,7 @@ pub struct LedgerOrder {
 }
 
 /// What a stream's statements mean.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Terms {
     /// How keys get their ids and buckets.
     pub hashing: Hashing,
@@ -77,6 +77,9 @@ pub struct Terms {
     /// Whether the site pushes every key, whatever the directives say. What it states without a word is then `Pushes` with
     /// no rows. It is set for a rule with no zones, and in a storm.
     pub pushes_all: bool,
+    /// The site also pushes each key that would have a debt if this number were the limit. After a restore, that shows the keys
+    /// which only `recover_at` would keep firing.
+    pub recover_at: Option<f64>,
 }
 
 /// The part of a report that is about one keyed rule. Every report that is `complete` has it, even with no bytes.
@@ -86,6 +89,8 @@ pub struct LedgerReport {
     pub stream: StreamId,
     /// How many streams this process had started before it, so that one which starts over is not taken to go on.
     pub start: u64,
+    /// Whether its terms had a [`Terms::recover_at`] when they reached the site. An earlier release drops that.
+    pub has_recover_at: bool,
     /// Frames.
     pub chunk: Chunk,
 }

@@ -92,6 +92,8 @@ pub(super) struct Brought {
 struct Line {
     id: StreamId,
     terms: Terms,
+    /// See [`LedgerReport::has_recover_at`].
+    has_recover_at: bool,
     /// The incarnation of the process at the other end, and the number that it has for the stream.
     peer: (Option<u64>, Option<u64>),
     stream: Stream,
@@ -155,6 +157,7 @@ impl Line {
         Self {
             id,
             terms,
+            has_recover_at: false,
             peer,
             stream,
             recorder: Recorder::new(Layout::of(terms, dims)),
@@ -202,6 +205,10 @@ impl Feed {
         self.line.terms.pushes_all = copy.layout.pushes_all;
         self.grant = Grant::resuming(copy.transcript.large_frame());
         (self.line.recorder, self.line.stream) = (Recorder::offering(copy), Stream::default());
+    }
+
+    pub(super) fn has_recover_at(&self) -> bool {
+        self.line.has_recover_at
     }
 
     pub(super) fn recorder(&self) -> &Recorder {
@@ -412,6 +419,7 @@ impl Feed {
         if self.is_busy() || section.is_some_and(|it| it.chunk.bytes.len() as u64 > BUSY_BYTES) {
             self.grant.busy_ms = now.steady_ms;
         }
+        self.line.has_recover_at |= section.is_some_and(|it| it.stream == self.line.id && it.has_recover_at);
         self.line.is_broken = self.line.is_broken || self.read(now, report, section, affords).is_err();
     }
 

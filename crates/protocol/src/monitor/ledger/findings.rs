@@ -142,11 +142,8 @@ impl LedgerProver {
             nth.map_or(scope.missing_since(site).is_none(), |nth| windows[nth].1.gaps.flaw().is_none())
         };
         let sites = reading.crowded.iter().map(|(site, _)| *site).chain(crowded);
-        let has_every_key = |(site, feed): (&SiteId, &Feed)| {
-            !self.orders.wants_every_key_of(*site)
-                || feed.stated_at(self.tick).is_none_or(|it| it.terms.pushes_all)
-        };
-        self.has_seen_every_key = self.has_lost_past && self.feeds.iter().all(has_every_key);
+        self.has_seen_every_key =
+            self.has_lost_past && self.feeds.iter().all(|(site, feed)| self.shows_recovery(*site, feed));
         let is_settled = self.left_out.settle(
             sites,
             has_all_at_hand && !windows.is_empty() && refilling.is_none(),

@@ -196,7 +196,10 @@ impl LedgerProver {
     /// What the statements about a bucket prove, each key under its own limit.
     pub fn proof_of(&self, bucket: Bucket, tally: &Tally) -> Proof {
         let zones = self.zones.as_ref().filter(|_| !self.limits.doubted.contains(&bucket));
-        tally.proof(&self.rule.condition, zones, &self.limits.own)
+        match tally.proof(&self.rule.condition, zones, &self.limits.own) {
+            Proof::Calm if !self.recovery.clears(tally) => Proof::Open,
+            proof => proof,
+        }
     }
 
     /// The zones that a key's floors are in.

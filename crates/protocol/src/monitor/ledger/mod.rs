@@ -21,6 +21,7 @@ mod limits;
 mod listing;
 mod local_keys;
 mod lockstep;
+mod lost_past;
 mod mirrored;
 mod named;
 mod one_key;
@@ -174,9 +175,10 @@ pub(crate) struct LedgerProver {
     /// The streams that had been asked for all that they had to be when the last round closed.
     veterans: BTreeMap<SiteId, ledger::StreamId>,
     news: sites::News,
-    /// Whether the store has lost what became of the alerts, so that any key which is pushed may have had one.
+    /// Whether the store has lost what became of the alerts, so that any key beyond `recover_at` may have had one.
     has_lost_past: bool,
-    /// Whether a round has closed since then, and the last had every key of each site that had yet to be heard.
+    recovery: lost_past::Recovery,
+    /// Whether a round has closed since then, and the last had every key that may be beyond `recover_at`.
     has_seen_every_key: bool,
 
     query: Option<Query>,
@@ -252,6 +254,7 @@ impl LedgerProver {
             veterans: BTreeMap::new(),
             news,
             has_lost_past: false,
+            recovery: Default::default(),
             has_seen_every_key: false,
             query: None,
             queries: (0, Tick(0)),

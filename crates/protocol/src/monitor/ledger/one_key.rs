@@ -27,7 +27,7 @@ impl LedgerProver {
             Proof::Calm => !across,
             Proof::Firing(firing) => across && firing == id,
             Proof::Exact if across => own.is_some_and(|it| self.is_across(it)),
-            Proof::Exact => !own.is_some_and(|it| self.is_notable(it, true)),
+            Proof::Exact => !own.is_some_and(|it| self.is_notable(it)),
             Proof::Open => false,
         }
     }

@@ -68,9 +68,8 @@ pub(crate) struct Backlog {
 #[derive(Clone, Debug)]
 pub(super) struct Orders {
     posted: BTreeMap<SiteId, Posting>,
-    /// Whether every site is to push every key, and the sites that are to in any case.
-    is_storm: bool,
-    unheard: Vec<SiteId>,
+    /// Whether every site is to push every key.
+    pub is_storm: bool,
     /// Sites speak at every round until this tick.
     speak_until: Tick,
     pub few_keys: usize,
@@ -87,12 +86,11 @@ pub(super) struct Orders {
 
 impl Orders {
     pub fn new(Bounds { statements: budget, few_keys, .. }: Bounds, max_groups: usize, sites: usize) -> Self {
-        let (posted, is_storm, unheard, speak_until, reserved, backlogged, delivered) = Default::default();
+        let (posted, is_storm, speak_until, reserved, backlogged, delivered) = Default::default();
         let credit = credit::level(budget, max_groups, vec![0; sites]);
         Self {
             posted,
             is_storm,
-            unheard,
             speak_until,
             few_keys,
             budget,
@@ -102,10 +100,6 @@ impl Orders {
             backlogged,
             delivered,
         }
-    }
-
-    pub fn wants_every_key_of(&self, site: SiteId) -> bool {
-        self.is_storm || self.unheard.binary_search(&site).is_ok()
     }
 
     fn post(&mut self, site: SiteId, posting: Posting) {
@@ -204,10 +198,12 @@ impl LedgerProver {
             && without_room.sites.iter().filter_map(asked).any(is_recent)
     }
 
-    /// Starts over the streams that do not push every key and should, or do and need not.
-    fn follow_terms(&mut self, now: Now) {
+    /// Starts over the streams that do not push the keys that they should, or push more.
+    pub(super) fn follow_terms(&mut self, now: Now) {
         let differs = |(site, feed): &(&SiteId, &super::Feed)| {
-            feed.terms().pushes_all != self.terms_for(**site).pushes_all
+            let [has, wanted] =
+                [feed.terms(), self.terms_for(**site)].map(|it| (it.pushes_all, it.recover_at));
+            has != wanted
         };
         for site in Vec::from_iter(self.feeds.iter().filter(differs).map(|(site, _)| *site)) {
             self.start_over(now, site);
@@ -216,24 +212,6 @@ impl LedgerProver {
 }
 
 impl LedgerMonitor {
-    /// Call it before each step. Sites do not mention a key that only `recover_at` would keep firing, so while the store
-    /// has lost the past they push every key.
-    pub fn follow_past(&mut self, now: Now) {
-        let (has_lost_past, prover) = (self.has_lost_its_past(), &mut self.prover);
-        if std::mem::replace(&mut prover.has_lost_past, has_lost_past) != has_lost_past {
-            prover.book.change_all();
-            prover.news.has_updates |= has_lost_past;
-        }
-        if prover.rule.may_recover_elsewhere() && (has_lost_past || !prover.orders.unheard.is_empty()) {
-            let unheard =
-                Vec::from_iter(prover.feeds.keys().copied().filter(|site| self.past.is_lost_at(*site)));
-            if unheard != prover.orders.unheard {
-                prover.orders.unheard = unheard;
-                prover.follow_terms(now);
-            }
-        }
-    }
-
     /// Goes on from what a site's frames have brought, or from their being malformed.
     pub(super) fn take_brought(&mut self, now: Now, site: SiteId, brought: Option<Brought>) {
         let prover = &mut self.prover;

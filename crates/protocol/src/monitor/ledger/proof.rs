@@ -68,6 +68,17 @@ impl Tally {
         self.with_floors == 0
     }
 
+    /// Whether no key is across in other `zones`, in which only the sites that push it have a debt.
+    pub fn is_calm_by_pushes(&self, zones: Option<&KeyZones>) -> bool {
+        self.keys.iter().filter(|key| key.has_rows).all(|key| {
+            zones.is_some_and(|zones| {
+                let share = if zones.needs_witness() { 1.0 } else { self.share() };
+                covers(zones.tilted(share, &key.sums), zones.slack().into())
+                    || covers(zones.calm(share, &key.sums), 0)
+            })
+        })
+    }
+
     pub fn proof(&self, condition: &Condition, zones: Option<&KeyZones>, own: &OwnLimits) -> Proof {
         let Some(zones) = zones.filter(|_| !self.is_exact()) else {
             return if self.is_exact() { Proof::Exact } else { Proof::Open };

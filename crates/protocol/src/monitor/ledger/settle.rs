@@ -199,7 +199,7 @@ impl LedgerProver {
         let proof = self.proof_of(bucket, tally);
         let is_pushed = tally.has_pushers && tally.keys.iter().any(|it| it.has_rows);
         let is_notable = match proof {
-            Proof::Exact => tally.keys.iter().any(|key| self.is_notable(key, is_pushed)),
+            Proof::Exact => tally.keys.iter().any(|key| self.is_notable(key)),
             Proof::Firing(_) => true,
             Proof::Calm | Proof::Open => false,
         };
@@ -221,7 +221,7 @@ impl LedgerProver {
     }
 
     /// Whether the kernel must see a key's sums although it has no alert.
-    pub(super) fn is_notable(&self, key: &KeyTally, is_directed: bool) -> bool {
+    pub(super) fn is_notable(&self, key: &KeyTally) -> bool {
         let (rule, sums) = (&self.rule, &key.sums[..]);
         let own = self.limits.own.get(key.id);
         let at = |limit| Condition { limit, ..rule.condition.clone() };
@@ -229,8 +229,7 @@ impl LedgerProver {
         let is_across = |condition: &Condition| condition.judge(sums).side() == Some(Side::Across);
         let may_have_fired = || {
             let recover_at = own.map_or(rule.recover_at, |own| own.recover_at);
-            (is_directed && rule.keep_firing_for_ms > 0)
-                || recover_at.is_some_and(|it| is_across(&at(condition.limit.at(it))))
+            recover_at.is_some_and(|it| is_across(&at(condition.limit.at(it))))
         };
         // If the limit goes by a part of the key's name, only the kernel can tell.
         let is_unlisted = rule.has_own_limits() && !rule.lists_limits();
@@ -297,7 +296,7 @@ impl LedgerProver {
                 Proof::Exact => {
                     for key in tally.keys.iter().filter(|key| key.has_rows) {
                         let has_alert = alerts.extract_if(.., |(id, _)| *id == key.id).count() > 0;
-                        if has_alert || self.is_notable(key, self.pushed.contains(&bucket)) {
+                        if has_alert || self.is_notable(key) {
                             match self.named.slot(key.id) {
                                 // A void cut would take the place of its last, and it would then need a query.
                                 Some(slot)

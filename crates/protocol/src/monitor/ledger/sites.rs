@@ -32,9 +32,8 @@ impl LedgerProver {
             share: self.useful_share(seat.share),
             interval,
             from: seat.from.max(self.tick + if is_judged { interval } else { 0 }),
-            pushes_all: self.zones.is_none()
-                || self.orders.wants_every_key_of(site)
-                || self.is_too_small_for_witnesses(site),
+            pushes_all: self.zones.is_none() || self.orders.is_storm || self.is_too_small_for_witnesses(site),
+            recover_at: self.recovery.number_for(site),
         }
     }
 

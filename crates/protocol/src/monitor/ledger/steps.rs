@@ -287,7 +287,7 @@ impl LedgerProver {
             // If what is pushed of it is across already, it is worth an order of its own.
             let of_storm = || {
                 let tally = (!self.cadence.is_slow).then(|| self.tally(bucket))?;
-                let id = tally.keys.iter().find(|key| self.is_notable(key, false))?.id;
+                let id = tally.keys.iter().find(|key| self.is_notable(key))?.id;
                 holders(bucket).find(|site| has_name(site, id))
             };
             let is_asked = |site: &SiteId| {

@@ -10,6 +10,7 @@ use super::ids::Member;
 use super::limits::KnownLimits;
 use crate::Row;
 use crate::message::ledger::{KeyId, Mode, Rows, Statement, Terms};
+use crate::own_limits::zones_at;
 
 /// A floor is raised once it could rise by more than its gap. It gets a unit more if it has a gap, and its margin is this far from 0.
 const STEADY_UNITS: f64 = 1.4;
@@ -25,6 +26,8 @@ pub(super) struct Chooser {
     condition: Condition,
     /// With `None`, every key is pushed.
     zones: Option<KeyZones>,
+    /// See [`Terms::recover_at`]. With no zones there, every key is pushed.
+    recovery: Option<(f64, Option<KeyZones>)>,
     pub limits: KnownLimits,
     share: f64,
     /// A debt of no more than this has no id.
@@ -47,6 +50,7 @@ impl Chooser {
         Self {
             condition: rule.condition.clone(),
             zones,
+            recovery: terms.recover_at.map(|number| (number, zones_at(&rule.condition, number))),
             limits: KnownLimits::new(rule),
             share: if reads_share { terms.share.fraction() } else { 0.0 },
             remembers: rule.key_limits.forget_after_ticks > 0,
@@ -58,7 +62,8 @@ impl Chooser {
     /// Takes over the limits that an earlier one knew, and says whether a statement that is true for one is true for the other.
     pub fn succeed(&mut self, other: &Self) -> bool {
         let has_same_limits = self.limits.inherit(&other.limits, &self.condition);
-        let meaning = |it: &Self| (it.zones.is_some(), it.share, it.remembers);
+        let meaning =
+            |it: &Self| (it.zones.is_some(), it.share, it.remembers, it.recovery.as_ref().map(|it| it.0));
         has_same_limits && self.condition == other.condition && meaning(self) == meaning(other)
     }
 
@@ -88,18 +93,27 @@ impl Chooser {
     /// Whether the default is true of a key.
     #[inline]
     pub fn needs_no_word(&self, id: KeyId, sums: &[i128]) -> bool {
-        match self.zones_of(id) {
-            Some(zones) if zones.needs_witness() => {
-                zones.calm(1.0, sums) >= 0.0 && zones.calm(0.0, sums) >= 0.0
-            }
-            Some(zones) => zones.tilted(self.share, sums) >= 0.0,
-            None => false,
+        self.zones_of(id).is_some_and(|zones| self.has_no_debt(zones, sums)) && self.is_back(sums)
+    }
+
+    #[inline]
+    fn has_no_debt(&self, zones: &KeyZones, sums: &[i128]) -> bool {
+        match zones.needs_witness() {
+            true => zones.calm(1.0, sums) >= 0.0 && zones.calm(0.0, sums) >= 0.0,
+            false => zones.tilted(self.share, sums) >= 0.0,
         }
+    }
+
+    /// False if [`Terms::recover_at`] has a key pushed.
+    #[inline]
+    fn is_back(&self, sums: &[i128]) -> bool {
+        self.recovery.as_ref().is_none_or(|(_, it)| it.as_ref().is_some_and(|it| self.has_no_debt(it, sums)))
     }
 
     /// Of which of many keys that is clearly so, if they have the rule's limit. See [`KeyZones::clearly_calm`].
     pub fn clearly_need_no_word(&self, slots: &mut Vec<Lanes>) -> [bool; LANES] {
-        self.zones.as_ref().map_or([false; LANES], |zones| zones.clearly_calm(self.share, slots))
+        let zones = self.zones.as_ref().filter(|_| self.recovery.is_none());
+        zones.map_or([false; LANES], |zones| zones.clearly_calm(self.share, slots))
     }
 
     /// How many of the first sums add up to the records.
@@ -115,7 +129,7 @@ impl Chooser {
     /// A statement that is true of a bucket's keys. It is the one that was `said` if that still serves.
     pub fn choose(&self, mode: Mode, said: &Statement, keys: &[Member]) -> Statement {
         let floors = match mode {
-            _ if self.zones.is_none() => None,
+            _ if self.zones.is_none() || !keys.iter().all(|key| self.is_back(&key.sums)) => None,
             Mode::Owe => self.owe(said, keys),
             Mode::Lend | Mode::LendClosely => self.lend(mode, said, keys),
             Mode::Fire | Mode::FireClosely => self.fire(mode, said, keys),

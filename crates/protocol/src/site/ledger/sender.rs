@@ -373,7 +373,12 @@ impl Sender {
             None => Chunk { received: u64::MAX, ..Chunk::default() },
         };
         self.urgency = if self.has_news() { Urgency::Due } else { Urgency::Silent };
-        LedgerReport { stream: self.id, start: self.start, chunk }
+        LedgerReport {
+            stream: self.id,
+            start: self.start,
+            has_recover_at: self.terms.recover_at.is_some(),
+            chunk,
+        }
     }
 }
 

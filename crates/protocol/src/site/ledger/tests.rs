@@ -47,8 +47,14 @@ impl Rig {
         let rules =
             RuleSet::parse(&format!("{fields}\n[[rule]]\nname = 'r'\nby = ['customer']\n{rule}")).unwrap();
         let hashing = Hashing { secret: 7, bits };
-        let terms =
-            Terms { hashing, share: Share(1 << 24), interval: INTERVAL, from: START, pushes_all: false };
+        let terms = Terms {
+            hashing,
+            share: Share(1 << 24),
+            interval: INTERVAL,
+            from: START,
+            pushes_all: false,
+            recover_at: None,
+        };
         let order = LedgerOrder {
             stream: StreamId::default(),
             terms,
