@@ -158,8 +158,8 @@ async fn no_key_pages_by_a_restored_row_until_the_table_is_put_back() {
     send(&cluster, 0, json!([{ "customer": "same", "x": 50 }, { "customer": "loosened", "x": 50 }])).await;
     let group = async |name| cluster.get(COORDINATOR, &format!("/v1/rules/r/group?customer={name}")).await;
     for name in ["same", "loosened"] {
-        let is_across = async || group(name).await.filter(|it| it["partial"]["across"] == true);
-        wait_until("the key is across the store's row", PATIENCE, is_across).await.unwrap();
+        let is_across = async || group(name).await.filter(|it| it["status"] == "FIRING");
+        wait_until("the key fires by the store's row", PATIENCE, is_across).await.unwrap();
     }
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert_eq!(incidents(&cluster, "open").await, [0; 0]);
@@ -167,7 +167,9 @@ async fn no_key_pages_by_a_restored_row_until_the_table_is_put_back() {
     until(&cluster, "r/group?customer=same", "status", "FIRING").await;
     run(&cluster, &["sites", "label", "site-0", "rack=9"]);
     until(&cluster, "r/group?customer=loosened", "status", "SAFE").await;
-    assert_eq!(incidents(&cluster, "open").await.len(), 1);
+    let has_paged = async || Some(incidents(&cluster, "open").await).filter(|open| !open.is_empty());
+    assert_eq!(wait_until("the key pages", PATIENCE, has_paged).await.unwrap().len(), 1);
+    assert_eq!(incidents(&cluster, "ended").await, [0; 0]);
 }
 
 #[tokio::test]
