@@ -127,9 +127,12 @@ impl Incidents<'_> {
             live(seen).is_some_and(&test) && !case.definition.lost_its_alerts_since(&seen.status)
         });
         ranges::merged(spells.map(|(seen, until_ms)| {
-            let restores =
-                case.restores_ms().filter(|ms| ms.end > seen.status.changed_at_unix_ms.min(seen.at_ms));
-            let until_ms = restores.map(|ms| ms.end - 1).fold(until_ms, u64::min);
+            let rollbacks = case.faults.iter().filter(|it| it.kind == FaultKind::StoreRolledBack);
+            let made_ms = seen.status.changed_at_unix_ms.min(seen.at_ms);
+            let generations = case.record.hearing.iter().flat_map(|it| &it.generations);
+            let restores_ms = (rollbacks.map(|it| it.until_ms).filter(|ms| *ms > made_ms))
+                .chain(generations.filter(|(_, began)| *began > seen.status.epoch).map(|(ms, _)| *ms));
+            let until_ms = restores_ms.map(|ms| ms - 1).fold(until_ms, u64::min);
             Tick::at(seen.at_ms - 1).0..Tick::at(until_ms - 1).0
         }))
     }
