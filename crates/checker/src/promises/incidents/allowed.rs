@@ -73,7 +73,10 @@ impl Incidents<'_> {
         look: &Look,
     ) -> Result<(), Failure> {
         let Some(before) = before else { return self.judge_opening(look) };
-        let span = self.spans.iter().rfind(|it| it.id == before.id).expect("it is of one of the changes");
+        // A restore may bring its id back later on.
+        let mut own = self.spans.iter().filter(|it| it.id == before.id);
+        let span = own.clone().rfind(|it| Tick(it.opening.end).end_ms() <= look.made_ms.end).or(own.next());
+        let span = span.expect("it is of one of the changes");
         let awaited = Vec::from_iter(site_numbers(&before.waiting_for));
         match after {
             None => self.judge_ending(span, look),
