@@ -17,7 +17,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A customer whose only site dies never pages](customer-of-a-dead-site-never-pages.md)
 - [After a clone was believed, its site can be doubted for longer than is promised](doubt-after-a-duplicate-lasts-too-long.md)
 - [An edit of a setting put thousands of firing keys in doubt for a moment](edit-of-a-setting-doubts-firing-keys.md)
-- [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
 - [Three kinds of failover take over 3 s](failovers-that-take-over-3-s.md)
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
@@ -76,6 +75,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Fixed
 
+- [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
 - [Under a short lease, keys went on firing](short-lease-keeps-keys-firing.md)
 - [An incident that ends just after a restore resolves up to 2 s late at Alertmanager](adopted-page-is-shown-for-2-s-again.md)
 - [Another team's short window dropped a rule's timeouts](another-teams-short-window-drops-records.md)

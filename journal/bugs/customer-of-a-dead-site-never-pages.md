@@ -13,8 +13,12 @@ One cut for each absence passed the stories, and failed two of the three cases o
 
 A takeover or an edit during the site's maintenance still lost the key, which has no alert then (`takeover-in-maintenance-loses-a-dead-sites-customer`). The last sums now have the names of such a site's keys, and keep its stand-in with them.
 
-**What is left.** The names are stored only once the site is away. So a key still does not page if its site is lost together with the leader or just after an edit, if that site does not push all its keys, if over four sites had it, or beyond 10,000 such keys. Storing every name all the time would mend the first two, at up to 300 kB every 10 s. That was not built.
+The names were at first stored only once the site was away, so a key whose site was lost together with the leader never paged. They are now stored all the time, in whatever room the sums leave of the same 256 KiB.
+The story of that case could never have passed, since its dead site linked to the new leader and answered. It is now cut off too.
 
-**Test.** `a_customer_whose_only_site_dies_pages`, the four `a_customer_pages_whose_site_…`, and `a_customer_whose_only_site_restarts_pages_nobody`. `a_customer_pages_whose_only_site_is_lost_together_with_the_leader` is expected to fail.
+**What is left.** A key does not page if its site does not push all its keys, if over four sites had it, or beyond 10,000 such keys. The review proposed to require such keys to be rows of a table. That was not built:
+a row gives a name, but not which sites had the key, and a row that no site has ever had must not page.
+
+**Test.** `a_customer_whose_only_site_dies_pages`, the four `a_customer_pages_whose_site_…`, `a_customer_pages_whose_only_site_is_lost_together_with_the_leader` and `a_customer_whose_only_site_restarts_pages_nobody`.
 
 **Cost.** Those names travel once for each leader and edit: 2 to 4 kB for a site with 800 short ones. Each such key has an UNCERTAIN of its own while its site is away.

@@ -1,11 +1,14 @@
 # An edit resolves the page of a rule whose `offset` reaches beyond the log
 
-**Open.** Found by a tester of the operator's tools, with `edit-resolves-an-offset-rules-page`. ff81bee6 has it too.
+**Fixed,** but for a stated bias. Found by a tester of the operator's tools, with `edit-resolves-an-offset-rules-page`. ff81bee6 has it too.
 
 **How it shows.** A firing rule with an `offset` gets a `where` that every record passes. Its failure lies in a part that the sites' logs no longer have. The rule is UNCERTAIN with `short_log`, and its page resolves. Rules with no offset stay open.
 
-**Cause.** By reading, a gap that has ended holds a page only if it lasted until the incident opened. A gap in a past window always ends before that.
+**Cause.** A rule that the logs cannot fill is stretched over its window, and that went for an ending too, however little of the window was covered. A total with no offset resolved as well, and paged again as its window filled.
 
-**What is left to try.** Comparing the gap with the windows as they lay when the incident opened. It was not tried.
+**Fix.** No page ends, or is held, while the logs cover less than `unseen_for` of the window. That is the same time for which such a rule opens none.
 
-**Test.** `an_edit_resolves_no_page_whose_failure_is_in_a_past_that_the_log_lacks` is expected to fail.
+**What was weighed.** Holding the page until the whole window is covered. But an operator who mends a false page of a rule with a window of a day, by a `where`, would then keep it for a day. The sums do not say whether a failure was filtered out or lies in the part that is lacking, so the rest is a bias.
+
+**Tests.** `an_edit_resolves_no_page_whose_failure_is_in_a_past_that_the_log_lacks` was expected to fail, with logs that covered five minutes of ten. It now has logs that cover none. Its old input is `a_page_ends_once_its_edited_rule_is_back_over_unseen_for_of_its_window`, which expects the bias.
+`a_page_goes_on_while_the_window_of_its_edited_rule_fills` has the total.

@@ -18,4 +18,5 @@ demanded FIRING of the same input. It adds a gap shorter than the window, after 
 `a_key_whose_records_have_left_a_blind_rules_window_is_safe_between_its_limits_and_keeps_its_page`.
 
 **Cost and limits.** Such a key is SAFE with its page open, until its value is back at `recover_at`. A case cannot check that page.
-Holding the status too would make FIRING depend on records that never counted.
+Holding the status too would make FIRING depend on records that never counted: a group with too few records is not across, so its firing is over, and a new one needs the limit.
+Ending the page would take a customer for recovered that was never seen to be. So each keeps its own answer, and that is [a stated bias](../../docs/guarantees.md#the-biases).

@@ -8,6 +8,9 @@
 
 **Fix.** After any pause longer than a failover, a wait goes on only if its next finding skips no judged tick.
 
-**Test.** `a_wait_does_not_run_through_a_pause_of_the_leader`.
+**It came back** on starved cores, where a site was missed just after the pause. The cut from before the pause was then judged again without that site. It skipped no tick, so it ended the doubt, and the next cut went on with the old wait.
+The doubt now lasts until a finding from the end of the pause.
+
+**Tests.** `a_wait_does_not_run_through_a_pause_of_the_leader` and `a_wait_does_not_run_through_a_pause_after_which_a_site_is_missed`.
 
 **Cost.** Such a wait starts again, and a pending alert is UNCERTAIN meanwhile.

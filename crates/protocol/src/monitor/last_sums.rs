@@ -65,11 +65,17 @@ enum Entry {
     NeverHeard(Tick, BTreeMap<SiteId, Tick>),
     /// The names of the silent keys that an absent site may be the only one to know.
     Names(SiteId, Vec<Vec<u8>>),
+    /// The same for a site that was at hand.
+    NamesAtHand(SiteId, Vec<Vec<u8>>),
 }
 
 impl Entry {
     fn names(&self) -> Option<(SiteId, &[Vec<u8>])> {
-        if let Self::Names(site, names) = self { Some((*site, names)) } else { None }
+        if let Self::Names(site, names) | Self::NamesAtHand(site, names) = self {
+            Some((*site, names))
+        } else {
+            None
+        }
     }
 
     fn with_details(self) -> Self {
@@ -129,13 +135,14 @@ fn rows_in(word: &LastWord) -> usize {
 
 impl LastSums {
     /// As many entries as the store has room for: those of totals that fire on silence first, then those of absent sites,
-    /// and then the smallest.
+    /// and then the smallest. The names of the sites at hand get what room is left.
     pub fn encode(&self) -> Arc<[u8]> {
         let entries =
             self.entries.iter().flat_map(|(digest, entries)| entries.iter().map(move |it| (digest, it)));
         let mut encoded = Vec::from_iter(entries.filter_map(|it| {
+            let is_spare = matches!(it.1, Entry::NamesAtHand(..));
             Some((
-                (!self.first.contains(it.0), !matches!(it.1, Entry::Absent(..))),
+                (is_spare, !self.first.contains(it.0), !matches!(it.1, Entry::Absent(..))),
                 postcard::to_allocvec(&it).ok()?,
             ))
         }));
@@ -163,8 +170,9 @@ impl LastSums {
         })
     }
 
-    pub(super) fn note_names(&mut self, digest: u64, site: SiteId, names: Vec<Vec<u8>>) {
-        self.entries.entry(digest).or_default().push(Entry::Names(site, names));
+    pub(super) fn note_names(&mut self, digest: u64, site: SiteId, is_at_hand: bool, names: Vec<Vec<u8>>) {
+        let entry = if is_at_hand { Entry::NamesAtHand } else { Entry::Names };
+        self.entries.entry(digest).or_default().push(entry(site, names));
     }
 
     pub fn decode(mut bytes: &[u8]) -> Self {
@@ -203,7 +211,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         own.or_else(|| all.entries.values().find_map(before_edit))
     }
 
-    /// The names that it has stored for each absent site.
+    /// The names that it has stored for each site.
     pub(super) fn names_in<'a>(
         &self,
         all: &'a LastSums,
@@ -264,6 +272,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 }
                 Entry::Small(..)
                 | Entry::Names(..)
+                | Entry::NamesAtHand(..)
                 | Entry::Windows(..)
                 | Entry::NeverHeard(..)
                 | Entry::BareAbsent(..)

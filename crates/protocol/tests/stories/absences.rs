@@ -131,6 +131,25 @@ fn a_wait_does_not_run_through_a_pause_of_the_leader() {
 }
 
 #[test]
+fn a_wait_does_not_run_through_a_pause_after_which_a_site_is_missed() {
+    for config in configs("for = '9s'") {
+        let mut stage = Stage::with_config(1, &config);
+        stage.run_to(10.0);
+        for (is_failing, is_paused, ms) in
+            [(true, false, 3_700), (false, true, 4_000), (true, true, 3_500), (true, false, 4_000)]
+        {
+            set_failing(&mut stage, 1, is_failing);
+            stage.are_busy = is_paused;
+            stage.cut_off.extend(is_paused.then_some((2, 0)));
+            stage.run(ms);
+        }
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.run(10_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+#[test]
 fn a_wait_does_not_run_through_a_dip_beside_a_site_that_was_lost_with_the_leader() {
     for config in configs("for = '8s'") {
         let mut stage = Stage::with_config(3, &config);
@@ -429,13 +448,12 @@ fn a_customer_pages_whose_site_alone_does_not_return_from_an_outage_of_all() {
     }
 }
 
-/// See journal/bugs/customer-of-a-dead-site-never-pages.md.
 #[test]
-#[should_panic(expected = "the customer has not paged")]
 fn a_customer_pages_whose_only_site_is_lost_together_with_the_leader() {
     let mut stage = with_a_customer_of_one_site("");
     stage.run_to(70.0);
     stage.stop(0);
+    stage.cut_off.insert((0, 0));
     stage.restart_coordinator(0);
     stage.run_to(270.0);
     assert!(stage.is_serving());
@@ -754,10 +772,8 @@ fn a_takeover_just_after_a_sites_restart_pages_no_low_total() {
     }
 }
 
-/// See journal/bugs/edit-resolves-an-offset-rules-page.md.
-#[test]
-#[should_panic(expected = "the edit has resolved it")]
-fn an_edit_resolves_no_page_whose_failure_is_in_a_past_that_the_log_lacks() {
+/// The logs have all but so many seconds of the window.
+fn told_after_an_edit_with_logs_that_lack(seconds: u64) -> Vec<&'static str> {
     let config =
         "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)[10m] offset 5m'\nabove = 0.1";
     let mut stage = staged(config, [1; 3]);
@@ -765,8 +781,19 @@ fn an_edit_resolves_no_page_whose_failure_is_in_a_past_that_the_log_lacks() {
     stage.run_to(40.0);
     assert_eq!(told(&stage), ["firing"]);
     stage.apply_rules(&format!("{config}\nwhere = 'x >= 0'"));
-    stage.gaps.fill(Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(40.0) - 6_000));
+    stage.gaps.fill(Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(40.0) - 9_000 + 10 * seconds));
     set_totals(&mut stage, [1; 3]);
     stage.run_to(70.0);
-    assert_eq!(told(&stage), ["firing"], "the edit has resolved it");
+    told(&stage)
+}
+
+#[test]
+fn an_edit_resolves_no_page_whose_failure_is_in_a_past_that_the_log_lacks() {
+    assert_eq!(told_after_an_edit_with_logs_that_lack(600), ["firing"], "the edit has resolved it");
+}
+
+/// A bias: the failure may also lie in the rest.
+#[test]
+fn a_page_ends_once_its_edited_rule_is_back_over_unseen_for_of_its_window() {
+    assert_eq!(told_after_an_edit_with_logs_that_lack(300), ["firing", "resolved"]);
 }

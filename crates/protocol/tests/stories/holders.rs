@@ -206,3 +206,25 @@ fn a_site_that_dies_as_the_failure_ends_elsewhere_holds_no_page_for_the_part_tha
         assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
     }
 }
+
+/// The dead bystander's last word keeps the second failure from paging at first.
+#[test]
+fn a_held_page_swallows_no_failure_that_grows_slowly_beside_a_dead_bystander() {
+    let plain = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 0.1";
+    for recovery in ["", "recover_at = 0.08"] {
+        let config = format!("{plain}\n{recovery}");
+        let mut stage = crate::absences::staged(&config, [0; 3]);
+        stage.cut_off.insert((2, 0));
+        stage.run(15_000);
+        crate::absences::set_totals(&mut stage, [900, 0, 0]);
+        stage.run(5_000);
+        stage.cut_off.insert((0, 0));
+        stage.run(25_000);
+        assert_held_by(&stage, 0, &config);
+        for errors in [90, 150, 400] {
+            stage.windows[1] = [1_000, errors];
+            stage.run(4_000);
+        }
+        assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
+    }
+}

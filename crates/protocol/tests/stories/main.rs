@@ -17,6 +17,7 @@ mod gone_fields;
 mod groups;
 mod hand_overs;
 mod holders;
+mod holes;
 mod hostile;
 mod incident_properties;
 mod incidents;

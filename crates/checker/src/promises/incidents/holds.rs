@@ -32,12 +32,14 @@ impl Incidents<'_> {
 
     /// Whether every finding of a tick must do so.
     pub(super) fn must_count_as_back(&self, span: &Span, tick: u64) -> bool {
-        let look = &self.look(tick);
+        let (look, standing) = (&self.look(tick), Standing::Open(span.first_opening.clone()));
+        // A page waits for its status, which has a filled value of its own.
+        let status = &self.values().look(Run::Status, tick);
         !(self.may_not_seem_back(span, look)
             || self.awaits_every_site(look).may
             || self.may_await_its_takers(span, look)
             || self.may_await_a_lost_word(span, look)
-            || self.may_fill(look, Standing::Open(span.first_opening.clone()), Lean::NotBack))
+            || [look, status].into_iter().any(|it| self.may_fill(it, standing.clone(), Lean::NotBack)))
     }
 
     /// Whether the seen value may not be back, or may be so only for too few records while a site that has left is unseen.

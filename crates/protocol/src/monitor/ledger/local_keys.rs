@@ -103,15 +103,17 @@ impl LedgerProver {
 }
 
 impl LedgerMonitor {
-    /// A site that is away on maintenance gives its keys no alerts, so nothing else would name them to the next monitor.
+    /// Nothing else would name a calm key to the next monitor, and its site may be lost together with this one.
     pub fn note_local_keys(&self, all: &mut LastSums) {
         let (prover, mut by_site) = (&self.prover, BTreeMap::<_, Vec<_>>::new());
-        for (id, site) in prover.local.sites.iter().filter(|(_, site)| !prover.panel.has(**site)) {
+        for (id, site) in &prover.local.sites {
             if let Some(slot) = prover.named.slot(*id).filter(|slot| !self.keys.has_alert(*slot)) {
                 by_site.entry(*site).or_default().push(prover.named.key(slot).as_bytes().to_vec());
             }
         }
-        by_site.into_iter().for_each(|(site, names)| all.note_names(self.digest_of_sums(), site, names));
+        for (site, names) in by_site {
+            all.note_names(self.digest_of_sums(), site, prover.panel.has(site), names);
+        }
     }
 
     pub fn recall_local_keys(&mut self, now: Now, all: &LastSums) {

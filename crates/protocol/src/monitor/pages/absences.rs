@@ -10,7 +10,7 @@ use crate::monitor::Scope;
 use crate::monitor::evidence::fires_on_silence;
 use crate::monitor::rows::{KeyId, Rows};
 use crate::timing::PROMISE_MS;
-use crate::{Caveat, Gap, GapKind, Gaps, Reason, SiteId, TICK_MS, Tick};
+use crate::{Caveat, Gap, GapKind, Gaps, Part, Reason, SiteId, TICK_MS, Tick};
 
 /// The machine runs twice on each finding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,8 +58,9 @@ pub(in crate::monitor) struct Absent<'a> {
     /// Whether the round has none of its sums, and whether it is away on maintenance too.
     pub is_missing: bool,
     pub is_excused: bool,
-    /// Whether it has a hole that is still growing.
+    /// Whether it has a hole that is still growing, and whether that is of only some of its records.
     pub is_draining: bool,
+    pub is_partly_dark: bool,
     /// When it last became unseen.
     pub since: Tick,
     /// The same, unless it has gone missing since then.
@@ -304,6 +305,7 @@ impl Absences {
                 is_missing,
                 is_excused: is_missing && scope.excluded.binary_search(&site).is_ok(),
                 is_draining,
+                is_partly_dark: holes.iter().any(|gap| gap.is_growing && gap.part < Part::WHOLE),
                 since: absence.since,
                 left: absence.left,
                 seen_through: absence.seen_through,

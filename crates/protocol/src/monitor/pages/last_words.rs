@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
-use safezone_zones::Finding;
 
 use crate::monitor::difference;
 use crate::monitor::rows::{KeyId, Rows, add_scaled, stretch};
@@ -115,23 +114,7 @@ impl LastWords {
     }
 
     /// Makes a site's last word count from `since` on.
-    pub fn add(&mut self, rule: &Rule, site: SiteId, mut word: LastWord, since: Tick) {
-        // A site pushes and lends only when it is asked to, so one whose stream is new may have done neither again.
-        if word.is_of_some_keys {
-            let old = self.of(site).map(|(word, _)| word);
-            let lent = self.lent.get(&site).filter(|(until, _)| since < *until).map(|(_, floors)| floors);
-            let is_lacking = |key: KeyId| {
-                word.sums.get(key).is_none() && word.floors.get(key).is_none_or(|it| it[0] < 0.0)
-            };
-            let sums = old.iter().filter(|_| word.gaps.is_empty()).flat_map(|it| it.sums.iter());
-            let floors = old.map(|it| &it.floors).or(lent).into_iter().flat_map(Rows::iter);
-            // It states its debts unasked.
-            let floors = floors.filter(|(key, floor)| floor[0] > 0.0 && word.floors.get(*key).is_none());
-            (word.sums, word.floors) = (
-                sums.filter(|it| is_lacking(it.0)).chain(word.sums.iter()).collect(),
-                floors.filter(|it| is_lacking(it.0)).chain(word.floors.iter()).collect(),
-            );
-        }
+    pub fn add(&mut self, rule: &Rule, site: SiteId, word: LastWord, since: Tick) {
         if let Some(word) = self.filled(rule, site, word) {
             self.by_site.insert(site, (word, since));
             self.has_news = true;
@@ -174,6 +157,9 @@ impl LastWords {
         if word.gaps.has(&Caveat::Filling) || old.is_some_and(says_less) {
             return None;
         }
+        if word.is_of_some_keys {
+            self.add_unasked_keys(site, &mut word);
+        }
         if word.gaps.is_empty() {
             return Some(word);
         }
@@ -183,18 +169,19 @@ impl LastWords {
         let is_lost = word.gaps.has(&Caveat::LostInput);
         (old.is_some() || !is_lost).then_some(())?;
         let none = vec![0; rule.condition.dims()];
-        // An older floor says more of a key than sums with gaps do, unless those are across by themselves.
-        let says_more = |key: KeyId| {
-            word.sums.get(key).is_none_or(|own| !matches!(rule.condition.judge(own), Finding::Across(_)))
+        // An older floor fills the hole as older sums do, and no more of it than makes up the better of the two floors.
+        let most = uncovered.iter().copied().fold(0.0, f64::max);
+        let had = |key: KeyId| old.and_then(|it| it.floors.get(key)).map(|floor| floor[0]);
+        let only_before = old.into_iter().flat_map(|it| it.floors.iter());
+        let only_before = only_before.filter(|(key, _)| word.floors.get(*key).is_none());
+        let floors =
+            word.floors.iter().map(|(key, has)| (key, has[0])).chain(only_before.map(|it| (it.0, 0.0)));
+        let fill = |(key, has): (KeyId, f64)| {
+            (key, [had(key).map_or(has, |had| (has + most * had).min(has.max(had)))])
         };
-        let floors = old.into_iter().flat_map(|it| it.floors.iter()).filter(|(key, _)| says_more(*key));
-        let floors: Rows<f64> =
-            floors.filter(|(key, _)| old.is_some_and(|it| it.sums.get(*key).is_none())).collect();
-        word.sums = word.sums.iter().filter(|(key, _)| floors.get(*key).is_none()).collect();
-        word.floors =
-            word.floors.iter().filter(|(key, _)| floors.get(*key).is_none()).chain(floors.iter()).collect();
-        let only_before =
-            old.into_iter().flat_map(|it| it.sums.iter()).filter(|(key, _)| word.sums.get(*key).is_none());
+        word.floors = floors.map(fill).collect();
+        let old_sums = old.into_iter().filter(|_| !word.is_of_some_keys).flat_map(|it| it.sums.iter());
+        let only_before = old_sums.filter(|(key, _)| word.sums.get(*key).is_none());
         let fill = |(key, own): (KeyId, &[i128])| {
             let mut sums = own.to_vec();
             match old.and_then(|old| old.sums.get(key)) {
@@ -211,13 +198,29 @@ impl LastWords {
                     let most = most.unwrap_or(1.0);
                     add_scaled(rule, &mut sums, old, uncovered.iter().map(|part| part.min(most)));
                 }
-                None if is_lost => {}
+                None if is_lost || had(key).is_some() => {}
                 None => add_scaled(rule, &mut sums, own, uncovered.iter().copied().map(stretch)),
             }
             (key, sums)
         };
         word.sums = word.sums.iter().chain(only_before.map(|(key, _)| (key, &none[..]))).map(fill).collect();
         Some(word)
+    }
+
+    /// A site pushes and lends only when it is asked to, so a key that its word leaves out keeps what was last known of it.
+    fn add_unasked_keys(&self, site: SiteId, word: &mut LastWord) {
+        let old = self.of(site).map(|(word, _)| word);
+        let lent = self.lent.get(&site).filter(|(until, _)| word.tick < *until).map(|(_, floors)| floors);
+        let is_lacking =
+            |key| word.sums.get(key).is_none() && word.floors.get(key).is_none_or(|it| it[0] < 0.0);
+        let sums = old.iter().flat_map(|it| it.sums.iter());
+        let floors = old.map(|it| &it.floors).or(lent).into_iter().flat_map(Rows::iter);
+        // It states its debts unasked.
+        let floors = floors.filter(|(key, floor)| floor[0] > 0.0 && word.floors.get(*key).is_none());
+        (word.sums, word.floors) = (
+            sums.filter(|it| is_lacking(it.0)).chain(word.sums.iter()).collect(),
+            floors.filter(|it| is_lacking(it.0)).chain(word.floors.iter()).collect(),
+        );
     }
 
     /// A round at `tick` has had the sums of every site but those that pass a test.

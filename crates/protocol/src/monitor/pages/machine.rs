@@ -135,9 +135,10 @@ fn give_verdicts(track: &mut Track, waits: Waits, values: &Values<'_>) {
     takers.retain(|site| values.counts(*site));
     if seen <= Some(Level::Back) && !was_back {
         takers.extend(values.new_takers(track, waits.lease));
+        takers.extend(values.partly_dark_takers(track));
     }
     // A takeover or an edit may lose the last word that has been keeping the incident open.
-    if takers.is_empty() && values.rule().resolve_on_partial {
+    if takers.is_empty() && values.rule.resolve_on_partial {
         takers.extend(track.verdicts.awaited.iter().filter(|site| values.is_unseen_without_a_word(**site)));
     }
     takers.sort_unstable();
@@ -163,7 +164,7 @@ fn sides_of(track: &Track, values: &Values<'_>, evidence: Evidence<'_>) -> Sides
         sides.opens = (is_across || !values.has_no_site()).then_some(is_across);
     }
     if sides.ends && (track.incident.is_some() || evidence.is_unknown) {
-        let awaits_all = track.incident.is_some() && !values.rule().resolve_on_partial && values.lacks_any();
+        let awaits_all = track.incident.is_some() && !values.rule.resolve_on_partial && values.lacks_any();
         sides.ends = (evidence.may_end || track.incident.is_none())
             && takers.is_empty()
             && !awaits_all
@@ -267,7 +268,9 @@ fn has_waited(track: &Track, waits: Waits, tick: Tick) -> bool {
 /// Whether a held incident's value is beyond its limit again, and that is no start of a failure elsewhere.
 fn goes_on(track: &Track, values: &Values<'_>, sides: Sides) -> bool {
     let awaited = awaited(track);
+    let is_missing = |site: &SiteId| values.is_unseen(*site) && !values.lacks.is_at_hand(*site);
     match sides.seen {
+        _ if !awaited.is_empty() && awaited.iter().all(is_missing) && !values.is_deserted => false,
         Some(Level::Across) => true,
         Some(Level::Between) => {
             !awaited.iter().any(|site| values.is_unseen(*site))

@@ -68,10 +68,6 @@ pub(in crate::monitor) enum Word<'a> {
 
 /// The two values.
 impl<'a> Values<'a> {
-    pub fn rule(&self) -> &Rule {
-        self.rule
-    }
-
     pub fn tick(&self) -> Tick {
         self.lacks.tick
     }
@@ -171,7 +167,7 @@ impl<'a> Values<'a> {
     /// A hole tilts a comparison of windows. So a site with no last sums to fill its hole with is stretched over that, or is
     /// left out of every window if it lacks one whole.
     fn even_out(&self, sums: &mut Vec<i128>, except: &[SiteId]) {
-        let lacks_sums = |it: &&'a Absent<'a>| !matches!(self.word_of(it), Some(Word::Sums(_)));
+        let lacks_sums = |it: &&'a Absent<'a>| !matches!(self.words_of(it).next(), Some(Word::Sums(_)));
         for absent in self.absent().filter(|it| except.binary_search(&it.site).is_err()).filter(lacks_sums) {
             let Some(own) = self.lacks.part(absent.site, self.key) else { continue };
             let uncovered = absent.weights(self.run, absent.has_run_out);
@@ -203,9 +199,8 @@ impl<'a> Values<'a> {
         let now = difference(self.sums, &add_up(self.sums.len(), at_hand));
         // A site at hand has been a part of every total.
         let since = |it: &Absent<'_>| if self.lacks.is_at_hand(it.site) { Tick(u64::MAX) } else { it.left };
-        let part =
-            |(it, _): &(&Absent<'_>, _)| Some((since(it), it.word?.part_of_totals(self.key)?.to_vec()));
-        let mut theirs = Vec::from_iter(self.words().iter().filter_map(part));
+        let part = |it: &Absent<'_>| Some((since(it), it.word?.part_of_totals(self.key)?.to_vec()));
+        let mut theirs = Vec::from_iter(self.absent().filter_map(part));
         theirs.sort_by_key(|(since, _)| std::cmp::Reverse(*since));
         for nth in 1..theirs.len() {
             theirs[nth].1 = add_up(now.len(), [&theirs[nth - 1].1[..], &theirs[nth].1]);
@@ -262,13 +257,16 @@ impl<'a> Values<'a> {
         self.lacks.get(site).filter(|it| it.counts_in(self.run))
     }
 
-    fn word_of(&self, absent: &'a Absent<'a>) -> Option<Word<'a>> {
-        let floor = || Some(Word::Floor(absent.word?.floors.get(self.key)?[0]));
-        absent.word?.sums.get(self.key).map(Word::Sums).or_else(floor)
+    /// Sums with a hole may have a floor beside them, which fills it.
+    fn words_of(&self, absent: &'a Absent<'a>) -> impl Iterator<Item = Word<'a>> + use<'a> {
+        let sums = absent.word.and_then(|it| it.sums.get(self.key));
+        let floor =
+            absent.word.and_then(|it| it.floors.get(self.key)).filter(|it| sums.is_none() || it[0] > 0.0);
+        sums.map(Word::Sums).into_iter().chain(floor.map(|it| Word::Floor(it[0])))
     }
 
     fn words(&self) -> &[(&'a Absent<'a>, Word<'a>)] {
-        self.words.get_or_init(|| self.absent().filter_map(|it| Some((it, self.word_of(it)?))).collect())
+        self.words.get_or_init(|| self.absent().flat_map(|it| repeat(it).zip(self.words_of(it))).collect())
     }
 
     fn is_crowded(&self, site: SiteId) -> bool {
@@ -280,11 +278,11 @@ impl<'a> Values<'a> {
     }
 
     pub fn has_word(&self, site: SiteId) -> bool {
-        !self.is_crowded(site) && self.get(site).and_then(|it| self.word_of(it)).is_some()
+        !self.is_crowded(site) && self.get(site).and_then(|it| self.words_of(it).next()).is_some()
     }
 
     pub fn is_unseen_without_a_word(&self, site: SiteId) -> bool {
-        self.is_unseen(site) && self.get(site).and_then(|it| self.word_of(it)).is_none()
+        self.is_unseen(site) && self.get(site).and_then(|it| self.words_of(it).next()).is_none()
     }
 
     /// False for a site that rule 8 has dropped.
@@ -332,7 +330,9 @@ impl<'a> Values<'a> {
             let may_have_had_it = it.word.is_none_or(|word| word.may_lack_keys || it.is_of_another_rule);
             // A proof that had a site's records says nothing of the others without them.
             let is_draining = !it.is_missing && fires_on_silence(self.rule);
-            (is_first || is_draining) && (may_have_had_it || self.word_of(it).is_some()) && *may_be_theirs
+            (is_first || is_draining)
+                && (may_have_had_it || self.words_of(it).next().is_some())
+                && *may_be_theirs
         };
         let (crowded, since) = self.crowded;
         let full =
@@ -410,8 +410,25 @@ impl<'a> Values<'a> {
         left.iter().map(|it| it.site).chain(full.copied()).collect()
     }
 
-    /// The second part of rule 5.
+    /// The same for the sites that have lost some of their servers during the incident. A last word stands for all of a
+    /// site's servers, so it fills such a hole with too little of a failure that only those had.
+    pub fn partly_dark_takers(&self, track: &Track) -> Vec<SiteId> {
+        let has_left = |it: &&Absent<'_>| it.is_partly_dark && self.has_left_during(it, track);
+        let left = Vec::from_iter(self.absent().filter(has_left).take_while(|_| self.run == Run::Page));
+        let Some(first) = left.iter().min_by_key(|it| it.seen_through) else { return Vec::new() };
+        let (sites, dims) = (Vec::from_iter(left.iter().map(|it| it.site)), self.sums.len());
+        let theirs = add_up(dims, left.iter().filter_map(|it| it.word?.sums.get(self.key)));
+        let then = first.word.and_then(|it| it.all_sites.get(self.key));
+        let others = then.map_or_else(|| self.sums_without(&sites), |all| difference(all, &theirs));
+        let is_back = |sums: &[i128]| self.level(sums, track) <= Some(Level::Back);
+        if is_back(&others) && !is_back(&add_up(dims, [&others[..], &theirs])) { sites } else { Vec::new() }
+    }
+
+    /// The second part of rule 5. Nor is a rule back that an edit has left with less than `unseen_for` of a window.
     pub fn is_short_of_records(&self, track: &Track) -> bool {
+        if track.incident.is_some() && self.lacks.young(self.run).is_some_and(|it| it.is_brief) {
+            return true;
+        }
         let may_bring_some =
             |it: &Absent<'_>| it.is_unseen_in(self.run) && !it.has_run_out && self.has_left_during(it, track);
         self.finding == Finding::Undefined(Undefined::TooFewRecords)
@@ -433,10 +450,11 @@ impl<'a> Values<'a> {
         }
         sites.sort_unstable();
         sites.dedup();
-        // A site whose hole has closed has no failure to come back with, so a failure there is a new one.
+        // A failure at a site whose hole has closed is a new one, unless that hole is what keeps the incident open.
         let lacking =
             Vec::from_iter(self.lacking().filter(|site| sites.binary_search(site).is_ok()).sorted().dedup());
-        let sites = if lacking.is_empty() { sites } else { lacking };
+        let are_enough = !lacking.is_empty() && self.filled(track, &lacking) <= Some(Level::Back);
+        let sites = if are_enough { lacking } else { sites };
         // A new incident is judged without them, and must not be across from the start for the records of those at hand.
         let missing = Vec::from_iter(sites.iter().copied().filter(|site| !self.lacks.is_at_hand(*site)));
         let tilts = !fires_on_silence(self.rule) && self.is_across_without(track, &sites);

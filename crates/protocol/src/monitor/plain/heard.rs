@@ -14,7 +14,9 @@ use crate::{SiteId, Tick};
 #[derive(Clone, Debug)]
 struct Newest {
     part: Part,
-    /// The total of all sites' newest sums when it came, or when the newer sums of a site that has since left did.
+    /// The total of all sites' newest sums when it came.
+    all_sites: Vec<i128>,
+    /// The same, or that from when the newer sums of a site that has since left came.
     total: Vec<i128>,
     /// See [`LastWord::totals_tick`].
     totals_tick: Tick,
@@ -23,6 +25,10 @@ struct Newest {
 }
 
 impl Newest {
+    fn note_total(&mut self, total: &[i128]) {
+        [&mut self.all_sites, &mut self.total].into_iter().for_each(|own| own.copy_from_slice(total));
+    }
+
     fn word(&self, is_low: bool) -> LastWord {
         let Part { log, ref sample } = self.part;
         LastWord {
@@ -31,7 +37,7 @@ impl Newest {
             gaps: sample.gaps.clone(),
             sums: [(KEY_ID, &sample.sums)].into_iter().collect(),
             totals: is_low.then_some((KEY_ID, &self.total)).into_iter().collect(),
-            all_sites: [(KEY_ID, &self.total)].into_iter().collect(),
+            all_sites: [(KEY_ID, &self.all_sites)].into_iter().collect(),
             earlier: self.earlier.iter().map(|it| (KEY_ID, &it.sample.sums)).collect(),
             totals_tick: self.totals_tick,
             ..LastWord::default()
@@ -69,7 +75,7 @@ impl Heard {
         let mut heard =
             Self { earlier: self.earlier.clone(), last_words: self.last_words.clone(), ..Self::new(rule) };
         self.by_site.iter().for_each(|(site, newest)| heard.take(*site, &newest.part));
-        heard.by_site.values_mut().for_each(|newest| newest.total.clone_from(&heard.total));
+        heard.by_site.values_mut().for_each(|newest| newest.note_total(&heard.total));
         heard
     }
 
@@ -86,13 +92,14 @@ impl Heard {
         self.remove(site, is_outlived);
         self.total = add_up(self.total.len(), [&self.total[..], &part.sample.sums]);
         let (total, totals_tick) = (self.total.clone(), part.sample.tick + 1);
-        self.by_site.insert(site, Newest { part: part.clone(), total, totals_tick, earlier });
+        let all_sites = total.clone();
+        self.by_site.insert(site, Newest { part: part.clone(), all_sites, total, totals_tick, earlier });
     }
 
     /// The parts of a cut come one by one, so only now is the total known that each was a part of.
     pub fn note_cut(&mut self, cut: &CompletedCut) {
         let of_cut = self.by_site.values_mut().filter(|newest| newest.part.sample.tick == cut.tick);
-        of_cut.for_each(|newest| newest.total.clone_from(&cut.total));
+        of_cut.for_each(|newest| newest.note_total(&cut.total));
     }
 
     pub fn keep_only(&mut self, present: &[SiteId]) {

@@ -185,10 +185,11 @@ impl Search {
         self.judge(&mut next);
         let is_whole = next.world.sites.iter().all(|it| it.presence != Presence::Missing);
         let World { sites, status, page, .. } = &mut next.world;
-        let mut view = View { sites: *sites, is_for_page: false, others_before, may_open: true };
-        status.step(self.setting, &view);
+        let mut view =
+            View { sites: *sites, is_for_page: false, others_before, may_open: true, may_end: true };
+        (_, view.may_end) = status.step(self.setting, &view);
         (view.is_for_page, view.may_open) = (true, status.fires(self.setting, is_whole));
-        let has_paged = page.step(self.setting, &view);
+        let (has_paged, _) = page.step(self.setting, &view);
         if sites.iter().any(|it| matches!(it.presence, Presence::Seen | Presence::Draining)) {
             sites.iter_mut().for_each(|site| site.is_new = false);
         }

@@ -122,6 +122,7 @@ pub struct View {
     /// The sums at the last step, less those of the sites that have just left, if this leader had them.
     pub others_before: Option<Sums>,
     pub may_open: bool,
+    pub may_end: bool,
 }
 
 pub fn add(all: impl IntoIterator<Item = Sums>) -> Sums {
@@ -147,8 +148,8 @@ impl Model {
             && (is_whole || (self.stage == Stage::Open && self.seen_back <= setting.keep))
     }
 
-    /// Takes a step. True if that opens an incident.
-    pub fn step(&mut self, setting: Setting, view: &View) -> bool {
+    /// Takes a step. Says whether that opens an incident, and whether nothing but a wait keeps one open.
+    pub fn step(&mut self, setting: Setting, view: &View) -> (bool, bool) {
         let (sites, is_low) = (view.sites, setting.kind == Kind::TotalBelow);
         let is = |presence: Presence| each(|nth| sites[nth].presence == presence);
         let (is_seen, is_draining) = (is(Presence::Seen), is(Presence::Draining));
@@ -229,6 +230,7 @@ impl Model {
 
         // Rule 5.
         let ends = seen == Some(Side::Back)
+            && view.may_end
             && !has_no_site
             && filled(Set::default()) <= Some(Side::Back)
             && count(self.took) == 0
@@ -256,7 +258,10 @@ impl Model {
             }
         }
         let is_due = is_across && self.opening > setting.wait;
+        let are_all_away =
+            count(without) > 0 && (0..SITES).all(|nth| !without[nth] || (unseen[nth] && !is_at_hand[nth]));
         let is_theirs = match seen {
+            _ if are_all_away => false,
             Some(Side::Between) => {
                 (0..SITES).all(|nth| !without[nth] || !unseen[nth]) || filled(without) <= Some(Side::Back)
             }
@@ -281,6 +286,6 @@ impl Model {
         if !view.is_for_page && is_whole && self.stage == Stage::Held {
             (self.stage, self.opening, self.unconfirmed, self.awaited) = (Stage::Open, 0, 0, Set::default());
         }
-        is_due && view.may_open
+        (is_due && view.may_open, if is_live { ends } else { seen == Some(Side::Back) })
     }
 }
