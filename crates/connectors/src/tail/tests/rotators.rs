@@ -347,6 +347,11 @@ fn however_a_log_is_rotated_each_line_counts_once_or_is_in_a_hole() {
     run(0..200);
 }
 
+#[test]
+fn the_archive_of_a_log_that_was_last_seen_empty_is_not_taken_for_another_logs_rotation() {
+    run(21_927..21_928);
+}
+
 /// `SEEDS=A..B` gives others.
 #[test]
 #[ignore = "it takes minutes"]
