@@ -79,11 +79,28 @@ Our guesses had been wrong. The empty log of 3375 lost nothing, and the other tw
 The first cure for 3375 reported every such file that was gone. The other seeded test, which deletes nothing, then found false losses at its seeds 13 and 56: a file that is empty, or has only a banner, is not known in its archive.
 So for a file of under 1 KiB, a rotation from before its successor is proof that it was not deleted. With these cures, the seeds 0 to 5,199 pass, and so do 10,000 to 12,999.
 
-Two faults remain, and both show without these cures too:
+Four more were mended later:
 
-- **A plain copy that is seen empty while the log is missing counts twice.** Rename `log` to `log.tmp`, make an empty `log.1`, let `tail` look, and fill `log.1`, as `renamecopy` does if the server has made no new log yet.
-  It is the twin of 4912, with no name to tell it by. No seed draws it. A cure would have to remember that the file was never seen as the log, and judge it again as it grows.
-- **A file with only a banner can give a false loss.** The ignored test `nor_does_any_of_three_thousand_more` fails so at its seeds 813, 1231, 1538, 1611, 2269 and 2459. In each, a file of 2 bytes is found nowhere, though nothing was deleted.
+| Fault | Cause | Cure |
+|---|---|---|
+| Under `renamecopy`, a copy that was seen empty while the log was missing counted twice | It was followed from then on, as a log that had been rotated while empty | Such a file is only noted, and is judged again as it grows |
+| Six of 3,000 seeds of the other test had a false loss | A file with only a banner was not known in its archive, as that was older than the last look | For a rotated file, the archive may date from its birth |
+| Seed 21927 counted a line twice | A log was last seen empty, so another log took its archive for a rotation of its own | What it holds now counts too |
+| Lines in a log that was rotated while empty waited for the next rotation. This was found by reading | Only a change of the log itself led to a survey | So do first lines in any file |
+
+## Files that are copied or unpacked under a pattern
+
+A tester copied a log to a name that matched, and unpacked an old day's. Both counted as new.
+
+| Option | |
+|---|---|
+| A file that begins as another does is a copy | Two logs without times can have the very same lines, and one would be dropped in silence |
+| Skip the lines that are older than the last one sent | Files that several servers deliver to one folder overlap in time |
+| A file whose lines span more time than it has existed | One timeout at the head of a new log spans a minute |
+| **A file whose lines are older than its birth** | No server wrote those to it. What it shares with an older file is skipped, and the rest goes by its own times |
+
+The rest needs a kilobyte, and some other log with later lines. Without the first, one long request at the head of a new log would be dated by its start. Without the second, a log that is replayed would be late for ever.
+A file system that keeps no time of birth has neither cure.
 
 ## Padded columns
 
@@ -92,4 +109,5 @@ A line that nginx wrote always has a reading. So spaces are dropped only from a 
 
 ## What it cost
 
-The aim was no more lines than before, and that is missed. Without tests, the two had 3,487 lines, and have about 4,050. What was deleted is outweighed by what they could not do before: patterns, dating, `scrape`'s state, and a parser and a client that read what Prometheus reads.
+The aim was no more lines than before, and that is missed. Without tests, the two had 3,487 lines, and have about 4,300. What was deleted is outweighed by what they could not do before: patterns, dating, `scrape`'s state, a parser and a client that read what Prometheus reads, old states, and two addresses for a site.
+We read them through for more to cut. What could go is the search for a rotation in nearby folders, the mending of damaged gzip members, and the skipping of repeats after a break. Each would turn lines that count today into a hole or count them twice, so they stay.

@@ -37,7 +37,7 @@ The test under heavy loss leant on its dice: over 60 seeds b222729a makes 13.5 Â
 
 ## What a tester found
 
-These showed on real processes at 85a93405, and none is mended.
+These showed on real processes at 85a93405. The files on [sources](sources.md) and [the connectors](connectors.md) have the cures of theirs.
 
 | Harm | How to see it |
 |---|---|

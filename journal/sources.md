@@ -41,6 +41,11 @@ The share is its part of the records that count for the rule, in the last window
 - **Over the last window of the clock.** A source that returns for a second and dies again has almost nothing in it, and is tolerated. The window is now one of covered time. For the same reason a backlog that is older than every window does not advance it.
 - **By the rule's records alone.** `count()` of errors has none on a good day, so half a site could die unnoticed, and the scraper of `errors_total` has 1% of the records of `errors_total / requests_total`. So all records stand in, and sources are also weighed by metric.
 
+- **Over the window alone.** A tester gave a server half of the traffic and killed it within seconds. It had 1% of the window, and the rule stayed SAFE. A rate over the time that it had covered would mend that only
+  if its shipper is new too, and not if that has long sent a load balancer's checks. So the share is the greater of that of the window and that of the last 5 to 10 s.
+  The first version divided by the ticks that were new to the site. A killed site overestimates what was covered, so the oracle found a gap 7% too large at its seed 14. It now divides by each request's own interval.
+  At a site with a few records in 10 s, one dead server may so be waited for by chance. That is the safe side.
+
 A moving average would take one number in place of eight buckets. But a server that had half the traffic and was drained a window ago would still have 27%.
 
 ### A second holder of a name
@@ -53,6 +58,29 @@ A moving average would take one number in place of eight buckets. But a server t
 
 The first version also joined any young entry that fell silent to a live one, for a dead process whose last request arrives after its successor's first.
 `clones_that_all_restart_leave_no_entry_behind` and `a_source_that_only_ever_starts_lags` failed on that. Now only an entry whose whole life lies within 2 s of the other's start is dropped so.
+
+Then a tester killed a large clone and restarted a small one, which took the large one's place at once, since its own entry was not silent yet. The site had been choosing by time where the shipper had the fact.
+
+| Option | |
+|---|---|
+| One id that stays in the state for good | Clones share it, and the site would have to tell one of them to draw another |
+| **Each process names the one that saved its state** | The site remembers 16 for each source, so an older copy finds its place too. It also remembers retired ones, which have no place to take |
+
+A process with no state waits until each smaller namesake has been heard or has fallen silent, and takes the smallest silent one. That can leave a needless UNCERTAIN, and no wrong SAFE.
+
+### An older copy of a state
+
+It sent time that was covered, which counted twice.
+
+| Option | |
+|---|---|
+| The site refuses a batch whose interval is covered | Good batches look so: a buffered flush, the first half of a split batch, a series that returns. And a killed `tail` has saved its coverage only within 5 s |
+| The site counts bytes, and `tail` skips as many | Exact for one log. But a machine that goes back to a snapshot takes its logs along, and would skip new lines in silence |
+| **The shipper asks at its start for the last batch's number** | If that is later than its own, `scrape` drops its counters, and `tail` skips by its lines' times. Both leave a hole, and the site's write path has no new case |
+
+### Retiring a source
+
+Its hole used to stay, so a held page and `source_down` outlasted the command by nearly a window. Its holes now go with it, as a retired site's last word does.
 
 ### Malformed and late lines
 
@@ -80,6 +108,12 @@ So each report says since when the site has input, for as long as a rule looks f
 `gaps_lack_exactly_what_the_sources_have_not_delivered` keeps a bit for each tick that each of five uneven sources has delivered. It pauses and restarts them, with and without their state,
 and pauses and kills the site. At every tick it compares whether a rule may be SAFE, exactly, and how much the window lacks, to within 4% and 0.3 s, since shares come from eight buckets.
 `SEEDS=N` runs more than 40 seeds.
+
+## In the simulator
+
+`safezone-lab sim --sources` gives each simulated site the real `Sources`, with their file and the leader's questions. Even seeds have input with no name, and odd ones ten sources, whose batches `--backlogs` holds back.
+The checker is told by other code when a site must be blind, and when it may be. It is off in the other kinds, since the saved plans were shrunk without it.
+Its first failure, seed 19, was the checker's, which did not know that `source_down` can hide a recovery as `late_records` does.
 
 ## What real processes showed
 

@@ -12,4 +12,7 @@ Nor would it keep a share from paging.
 **Test.** `a_source_that_begins_to_read_more_leaves_a_gap_in_the_past` was expected to fail.
 
 **The later fix.** [Sources now say what they cover](../sources.md). The site knows when each metric was first read, and a rule whose metrics began apart has `short_log`.
-The test is `a_metric_that_is_read_later_than_another_of_its_rule_leaves_that_rule_a_short_log`. The rule can still page if its window is longer than `unseen_for`. So can a `below` total of the new metric alone, as on a new fleet. No test shows either.
+The test is `a_metric_that_is_read_later_than_another_of_its_rule_leaves_that_rule_a_short_log`. A low total of the new metric alone has it too, if its source had been reading others: see `a_low_total_of_a_metric_that_its_source_has_only_just_been_given_has_a_short_log`.
+
+**What is left.** A ratio can still page once `unseen_for` of a longer window has passed, since both of its sums are stretched alike. No test shows that.
+A gap over the whole window would hold that page back, but also the true page of a three-day rule, for three days. The gap would have to say which sums it lacks. Neither was built.

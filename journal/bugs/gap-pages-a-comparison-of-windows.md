@@ -1,6 +1,6 @@
 # A gap pages a comparison of two windows
 
-**Partly fixed.** A tester of the connectors found three cases on steady traffic. ff81bee6 has them too.
+**Fixed.** A tester of the connectors found three cases on steady traffic. ff81bee6 has them too.
 
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -21,4 +21,5 @@ A refusal, a source that was stopped with SIGTERM, and a gap that has ended are 
 **Cost.** A large source that dies pages as a fall against the past, although its service may be well. The leader cannot tell the two apart, and a lost page is worse. `a_dead_source_pages_no_fall_against_the_past` was expected to fail.
 
 **The later fix.** [Sources now say what they cover](../sources.md). A gap has a size, so the leader stands in for no more than the site lacks, and a backlog fills the hole of a restart.
-Of the tests above, only `a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later` is expected to fail now. It takes a hole that no backlog fills.
+That left a hole that no backlog fills, from before the rule had a past. A last word that has nothing of the window which the hole has reached now counts as none, so the site's own sums are stretched over the hole.
+See `a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later`, and for the opposite input `a_true_surge_over_a_past_with_such_a_gap_pages`.

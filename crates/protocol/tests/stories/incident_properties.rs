@@ -172,10 +172,19 @@ fn a_slight_failure_has_one_page_although_two_sites_lose_their_disks() {
 }
 
 /// Each site takes its records in one batch every 10 s, so the true total is never under 2,400.
-/// See journal/bugs/new-disk-ends-a-slight-failure.md.
 #[test]
-#[should_panic(expected = "the page has not lasted")]
 fn a_slight_failure_has_one_page_although_a_site_with_rare_batches_loses_its_disk() {
+    assert_eq!(told_after_a_site_with_rare_batches_has_lost_its_disk(true), ["firing"]);
+}
+
+/// This is a bias of docs/guarantees.md.
+#[test]
+fn on_a_new_disk_a_shipper_with_no_name_that_is_between_two_batches_is_taken_to_have_no_traffic() {
+    assert_eq!(told_after_a_site_with_rare_batches_has_lost_its_disk(false)[..2], ["firing", "resolved"]);
+}
+
+/// A named source's site lacks the time since its last batch, once that is more than 2.2 s.
+fn told_after_a_site_with_rare_batches_has_lost_its_disk(is_named: bool) -> Vec<&'static str> {
     let config =
         "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nabove = 2380\nwindow = '1m'";
     let mut stage = Stage::with_config(1, config);
@@ -187,9 +196,14 @@ fn a_slight_failure_has_one_page_although_a_site_with_rare_batches_loses_its_dis
     stage.restart(0);
     for batches in 0..=6 {
         stage.windows[0] = [100 * batches; 2];
-        stage.run(10_000);
+        let from = Stage::tick_ending(70.1 + 10.0 * batches as f64);
+        for ticks in 0..100 {
+            let behind = Gap { from, through: from + ticks, ..Gap::WHOLE };
+            stage.gaps[0] = Gaps::from_iter((is_named && ticks >= 22).then_some(behind));
+            stage.run(100);
+        }
     }
-    assert_eq!(told(&stage), ["firing"], "the page has not lasted");
+    told(&stage)
 }
 
 proptest! {

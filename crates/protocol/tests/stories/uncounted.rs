@@ -867,10 +867,18 @@ fn a_refusal_pages_no_fall_against_the_past_as_its_gap_begins_to_grow() {
     assert_eq!(told(&stage), [""; 0]);
 }
 
-/// See journal/bugs/gap-pages-a-comparison-of-windows.md.
 #[test]
-#[should_panic(expected = "the gap has paged")]
 fn a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later() {
+    assert_eq!(told_an_offset_after_a_gap(2_000), [""; 0], "the gap has paged");
+}
+
+#[test]
+fn a_true_surge_over_a_past_with_such_a_gap_pages() {
+    assert_eq!(told_an_offset_after_a_gap(4_000), ["firing"]);
+}
+
+/// The past had 2,000 records, of which a gap took 1,300.
+fn told_an_offset_after_a_gap(records: i128) -> Vec<&'static str> {
     let (mut stage, set) = with_a_past("above = 1.8");
     stage.windows = [[0; 2]; 3];
     set(&mut stage, 2_000, 0);
@@ -889,9 +897,9 @@ fn a_gap_from_before_a_rule_had_a_past_pages_nobody_an_offset_later() {
     set(&mut stage, 700, 2_000);
     stage.run_to(63.0);
     stage.changes.clear();
-    set(&mut stage, 2_000, 700);
+    set(&mut stage, records, 700);
     stage.run(3_000);
-    assert_eq!(told(&stage), [""; 0], "the gap has paged");
+    told(&stage)
 }
 
 #[test]

@@ -63,7 +63,8 @@ impl Sources {
         };
         let [own, follows] =
             [&claim.shipper, &claim.follows].map(|it| Some(ProcessId::of(&claim.name, it.as_ref()?)));
-        let was_retired = own.iter().chain(&follows).any(|it| self.retired.contains(it));
+        let place = self.retired.iter().position(|it| [own, follows].contains(&Some(*it)));
+        let was_retired = place.and_then(|place| self.retired.remove(place)).is_some();
         let source = Source {
             holder: Some(holder),
             origin: (!was_retired).then_some(Origin { sent: claim.sent, from: claim.from, follows }),

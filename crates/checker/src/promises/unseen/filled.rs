@@ -111,11 +111,19 @@ impl Values<'_> {
         Some(fills)
     }
 
-    /// Under a comparison of windows, the sums of a site with holes and no last word are stretched, or left out if it lacks a whole window.
+    /// Under a comparison of windows, the sums of a site with holes and no last word of them are stretched, or left out if it lacks a whole window.
     fn evened(&self, alert: &Alert, site: &Site, held: Held, look: &Look, sums: &[i128]) -> Vec<Sums> {
         let windows = &self.case.oracle.rule.windows;
         let Held::Sight(sight @ Sight::AtHand(_), Some(departure)) = held else { return Vec::new() };
-        if windows.iter().all(|it| *it == windows[0]) || !self.may_lack_word(alert, departure, look) {
+        let lacks_a_past = |word: &Sums| {
+            let mut pasts = windows.iter().filter(|it| it.offset_ticks > 0);
+            pasts.any(|past| windows.iter().zip(word).all(|(it, sum)| it != past || *sum == 0))
+        };
+        let may_lack_past =
+            || self.words(alert, look, departure).is_some_and(|it| it.all.iter().any(lacks_a_past));
+        if windows.iter().all(|it| *it == windows[0])
+            || !(self.may_lack_word(alert, departure, look) || may_lack_past())
+        {
             return Vec::new();
         }
         let evened = |sight: &Sight| {

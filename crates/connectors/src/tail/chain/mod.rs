@@ -86,9 +86,15 @@ impl Chain {
         self.written_before = self.place.looked;
         let stamp =
             fs::metadata(&self.log).and_then(|it| Ok((Identity::of(&it), it.len(), it.modified()?))).ok();
+        // A server may write to a rotated file that has had no line so far.
+        let has_first_lines = |it: &Link| {
+            it.cursor.is_blank()
+                && it.source.as_ref().is_some_and(|it| it.known_bytes().is_ok_and(|bytes| bytes > 0))
+        };
+        let is_settled = self.place.undecided.is_empty() && !self.links.iter().any(has_first_lines);
         if stamp != self.stamp.0 || self.is_unwatched() || self.is_behind() {
             self.stamp = (stamp, Instant::now());
-        } else if self.stamp.1.elapsed() >= UNWATCHED && self.place.undecided.is_empty() {
+        } else if self.stamp.1.elapsed() >= UNWATCHED && is_settled {
             // Most of the files that a pattern matches are old, and cost only this much.
             self.surveyed = Some(Instant::now());
             return Ok(());
@@ -106,7 +112,7 @@ impl Chain {
             let is_whole = self.links.iter().all(|link| link.source.is_some());
             let is_unrotated =
                 self.links.iter().any(|it| Some(it.cursor.identity) == identity && it.cursor.is_telling());
-            if !(is_whole && is_unrotated && self.place.undecided.is_empty()) {
+            if !(is_whole && is_unrotated && is_settled) {
                 let since = if is_whole { self.place.looked } else { SystemTime::UNIX_EPOCH };
                 let rotations =
                     self.list_rotations(live.as_ref(), since.checked_sub(LINGER).unwrap_or(since))?;

@@ -85,7 +85,9 @@ impl Chain {
         let is_known = |head: Vec<u8>| {
             let is_copy =
                 |Link { cursor, source, .. }: &Link| match source.as_ref().and_then(|it| it.head().ok()) {
-                    Some(own) if cursor.may_be_copied_as(&own) || cursor.is_blank() && !own.is_empty() => own.starts_with(&head),
+                    Some(own) if cursor.may_be_copied_as(&own) || cursor.is_blank() && !own.is_empty() => {
+                        own.starts_with(&head)
+                    }
                     _ => cursor.may_be_copied_as(&head),
                 };
             self.links.iter().any(is_copy) || self.place.is_finished(file, &head)

@@ -237,3 +237,13 @@ fn a_copy_that_is_first_seen_empty_while_the_log_is_missing_is_not_sent() {
         assert!(bench.drain(&mut bench.start()) == once + " z", "{is_running} {banner:?}");
     }
 }
+
+#[test]
+fn a_log_that_was_rotated_while_empty_is_read_if_a_worker_writes_on_to_it() {
+    let (mut bench, mut follower) = Bench::having_sent("");
+    bench.rename("log", "log.1");
+    bench.write("log", numbered(0..100));
+    bench.drain(&mut follower);
+    bench.write("log.1", numbered(100..110));
+    bench.assert_counts(&mut follower, 0..110);
+}

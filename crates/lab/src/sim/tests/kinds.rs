@@ -41,6 +41,14 @@ fn the_first_24_fleets_with_backlogs_break_no_promise() {
 }
 
 #[test]
+fn the_first_20_fleets_with_real_sources_and_backlogs_break_no_promise() {
+    assert_keep_the_promises(
+        0..20,
+        &Generator { has_sources: true, has_backlogs: true, ..Generator::default() },
+    );
+}
+
+#[test]
 fn the_first_fleet_of_800_sites_breaks_no_promise() {
     assert_keep_the_promises(0..1, &Generator { is_large: true, ..Generator::default() });
 }

@@ -3,7 +3,7 @@
 use std::cell::{LazyCell, OnceCell};
 use std::iter::repeat;
 
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use safezone_rules::Rule;
 use safezone_zones::{Finding, Undefined};
 
@@ -155,6 +155,7 @@ impl<'a> Values<'a> {
             let has_run_out = absent.has_run_out && (is_low || !self.has_left_during(absent, track));
             let weights = absent.weights(self.run, has_run_out);
             match *word {
+                Word::Sums(_) if self.lacks_its_past(absent) => {}
                 Word::Sums(_) if is_low && self.have_others_halved(absent, &others) => {}
                 Word::Sums(word) => add_scaled(self.rule, &mut sums, word, weights.iter().copied()),
                 Word::Floor(floor) => floors.push(floor * weights.iter().copied().fold(0.0, f64::max)),
@@ -164,10 +165,22 @@ impl<'a> Values<'a> {
         is_known.then_some((sums, floors))
     }
 
+    /// Whether a site's hole has reached a window of the past, of which its last word has nothing.
+    fn lacks_its_past(&self, absent: &'a Absent<'a>) -> bool {
+        let Some(Word::Sums(word)) = self.words_of(absent).next().filter(|_| !absent.is_missing) else {
+            return false;
+        };
+        let each = izip!(&self.rule.windows, absent.weights(self.run, false), word);
+        let past = each.filter(|(window, weight, _)| window.offset_ticks > 0 && **weight > 0.0);
+        past.map(|(.., sum)| *sum).all_equal_value() == Ok(0)
+    }
+
     /// A hole tilts a comparison of windows. So a site with no last sums to fill its hole with is stretched over that, or is
     /// left out of every window if it lacks one whole.
     fn even_out(&self, sums: &mut Vec<i128>, except: &[SiteId]) {
-        let lacks_sums = |it: &&'a Absent<'a>| !matches!(self.words_of(it).next(), Some(Word::Sums(_)));
+        let lacks_sums = |it: &&'a Absent<'a>| {
+            !matches!(self.words_of(it).next(), Some(Word::Sums(_))) || self.lacks_its_past(it)
+        };
         for absent in self.absent().filter(|it| except.binary_search(&it.site).is_err()).filter(lacks_sums) {
             let Some(own) = self.lacks.part(absent.site, self.key) else { continue };
             let uncovered = absent.weights(self.run, absent.has_run_out);

@@ -164,3 +164,14 @@ fn a_clone_of_a_live_server_takes_no_dead_ones_place() {
     rig.clones(20, &["small", "clone&follows=small"]);
     assert_eq!((rig.names().len(), rig.is_safe()), (3, false));
 }
+
+#[test]
+fn a_clone_that_returns_after_its_retirement_takes_no_dead_ones_place_and_keeps_its_new_one() {
+    for returning in ["small", "next&follows=small"] {
+        let mut rig = Rig::after_two_clones_have_died(0);
+        assert!(rig.sources.retire("web #2"));
+        rig.clones(10, &[returning]);
+        rig.clones(10, &[&format!("last&follows={}", returning.split('&').next().unwrap())]);
+        assert_eq!((rig.names(), rig.is_safe()), (vec!["web", "web #2"], false), "{returning}");
+    }
+}
