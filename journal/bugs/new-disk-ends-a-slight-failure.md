@@ -14,5 +14,5 @@
 
 **What is left.** A tester of the core showed the same with batches 10 s apart, for a total that is across by less than one of them (`new-disk-flaps-a-page-with-slow-batches`). A longer allowance would put off every true resolution by as much, and was not tried.
 
-**The later fix.** A named source says how far it has come, so its site has a gap from its last batch on, and the stand-in shrinks only as records come. See `a_slight_failure_has_one_page_although_a_site_with_rare_batches_loses_its_disk`.
+**The later fix.** A named source says how far it has come, so its site has a gap from its last batch on, and the stand-in shrinks only as records come. A site usually leaves out the last 2.2 s, which still ended this test's page, so it does not while it lacks lost input. See `a_slight_failure_has_one_page_although_a_site_with_rare_batches_loses_its_disk`.
 A shipper with no name that is between two batches looks like one with no traffic. That is [a bias](../../docs/guarantees.md#the-biases).

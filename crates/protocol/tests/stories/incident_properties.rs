@@ -183,7 +183,7 @@ fn on_a_new_disk_a_shipper_with_no_name_that_is_between_two_batches_is_taken_to_
     assert_eq!(told_after_a_site_with_rare_batches_has_lost_its_disk(false)[..2], ["firing", "resolved"]);
 }
 
-/// A named source's site lacks the time since its last batch, once that is more than 2.2 s.
+/// The site of a named source says that it lacks the time since the last batch.
 fn told_after_a_site_with_rare_batches_has_lost_its_disk(is_named: bool) -> Vec<&'static str> {
     let config =
         "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nabove = 2380\nwindow = '1m'";
@@ -199,7 +199,7 @@ fn told_after_a_site_with_rare_batches_has_lost_its_disk(is_named: bool) -> Vec<
         let from = Stage::tick_ending(70.1 + 10.0 * batches as f64);
         for ticks in 0..100 {
             let behind = Gap { from, through: from + ticks, ..Gap::WHOLE };
-            stage.gaps[0] = Gaps::from_iter((is_named && ticks >= 22).then_some(behind));
+            stage.gaps[0] = Gaps::from_iter(is_named.then_some(behind));
             stage.run(100);
         }
     }

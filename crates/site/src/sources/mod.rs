@@ -114,6 +114,9 @@ pub struct Sources {
     turned_away: BTreeMap<u64, TurnedAway>,
     /// The last tick that was sealed.
     tick: Tick,
+    /// Whether a window lacked acknowledged input then.
+    #[serde(skip)]
+    has_lost_input: bool,
     #[serde(skip)]
     pending: VecDeque<Pending>,
     #[serde(skip)]

@@ -11,15 +11,14 @@ use super::source::{GRACE_TICKS, Source};
 use super::weights::{Feeder, Scale};
 use super::{BATCHES_IN_A_WINDOW, MAX_AHEAD_TICKS, NAMELESS, Sources};
 
-/// Every source is a moment behind. That is no hole while it is no more than sending as often as the site asks explains.
-fn is_behind(source: &Source, window_ticks: u64, tick: Tick) -> bool {
-    let usual_ticks = GRACE_TICKS.max(window_ticks / BATCHES_IN_A_WINDOW + GRACE_TICKS / 2);
+fn is_behind(source: &Source, usual_ticks: u64, tick: Tick) -> bool {
     source.is_lagging(tick) || tick > source.covered + usual_ticks
 }
 
 impl Sources {
     /// Adds to a sealed tick each rule's gaps, and what reports are to say of the sources. Ticks may be skipped.
     pub fn mark(&mut self, sealed: &mut SealedTick) {
+        self.has_lost_input = sealed.gaps.iter().any(|(_, gaps)| gaps.has(&Caveat::LostInput));
         let (gaps, summary) = self.seal(sealed.tick, &sealed.rules);
         sealed.input.sources = summary;
         sealed.add_gaps(gaps);
@@ -44,6 +43,16 @@ impl Sources {
         let gaps = rules.rules().iter().map(&mut of_rule).collect();
         self.update_list(tick, rules, &awaited);
         (gaps, self.summary(tick, rules))
+    }
+
+    /// Every source is a moment behind. That is no hole while sending as often as the site asks explains it, since the window's
+    /// oldest batch makes up for it. A site that has lost its input has no such batch.
+    fn usual_ticks(&self, window_ticks: u64) -> u64 {
+        if self.has_lost_input {
+            0
+        } else {
+            GRACE_TICKS.max(window_ticks / BATCHES_IN_A_WINDOW + GRACE_TICKS / 2)
+        }
     }
 
     fn pass_time(&mut self, tick: Tick, rules: &RuleSet) {
@@ -91,9 +100,9 @@ impl Sources {
     /// Gives a share of this rule to each hole that has none yet.
     fn weigh(&mut self, rules: &RuleSet, rule: &Rule, tick: Tick) {
         let (key, window_ticks) = (rule.sums_fingerprint, rule.shortest_window_ticks());
-        let mut shares = None;
+        let (mut shares, usual_ticks) = (None, self.usual_ticks(window_ticks));
         loop {
-            let behind = self.by_name.values_mut().filter(|it| is_behind(it, window_ticks, tick));
+            let behind = self.by_name.values_mut().filter(|it| is_behind(it, usual_ticks, tick));
             let spells = self.turned_away.get_mut(&window_ticks).into_iter().flat_map(|it| &mut it.spells);
             let mut lacking = behind
                 .map(|it| (it.id, &mut it.shares))
@@ -129,9 +138,10 @@ impl Sources {
     fn gaps_of(&self, rules: &RuleSet, rule: &Rule, tick: Tick) -> Vec<Gap> {
         let (key, window_ticks) = (rule.sums_fingerprint, rule.shortest_window_ticks());
         let (tolerance, lease_ticks) = (rules.source_policy().tolerance, rules.lease_ms() / TICK_MS);
+        let usual_ticks = self.usual_ticks(window_ticks);
         let share = |shares: &super::Shares| shares.get(&key).copied().unwrap_or(1.0);
         let behind =
-            self.by_name.values().filter(|it| is_behind(it, window_ticks, tick)).map(|source| Stretch {
+            self.by_name.values().filter(|it| is_behind(it, usual_ticks, tick)).map(|source| Stretch {
                 after: source.covered.min(tick - 1),
                 through: tick,
                 share: share(&source.shares),

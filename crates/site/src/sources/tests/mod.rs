@@ -416,6 +416,17 @@ fn a_source_whose_clock_stood_still_is_soon_dated_rightly_again() {
 }
 
 #[test]
+fn a_site_that_has_lost_its_input_lacks_even_the_second_since_the_last_batch() {
+    for (has_lost_input, lacks) in [(false, 0.0), (true, 0.9)] {
+        let mut rig = Rig::new(COUNT);
+        rig.sources.has_lost_input = has_lost_input;
+        rig.serve(10, 0..2);
+        assert_near(rig.lacks(), lacks);
+        assert!(rig.is_safe());
+    }
+}
+
+#[test]
 fn a_source_that_trails_on_purpose_has_a_closed_gap() {
     let mut rig = Rig::new(COUNT);
     rig.run(90, |rig| {
