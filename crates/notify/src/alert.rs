@@ -102,6 +102,9 @@ pub struct Alert {
     /// The fleet's name, which Alertmanager gets as a label. An alert that began without one stays so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fleet: Option<String>,
+    /// The storm that it opened in, which Alertmanager gets as a label too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub storm: Option<String>,
     /// The incident that it is the page of. A page from before incidents were stored gets one at its next change.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub incident: Option<Incident>,
@@ -163,8 +166,11 @@ impl Alert {
 
     pub(crate) fn labels_in_alertmanager(&self) -> Labels {
         let former = self.former_incident.map(|id| id.to_string());
-        let own = [(labels::FLEET, self.fleet.as_deref()), (labels::INCIDENT, former.as_deref())];
-        self.labels.iter().chain(own.into_iter().filter_map(|(name, text)| Some((name, text?)))).collect()
+        let own = [(labels::FLEET, &self.fleet), (labels::STORM, &self.storm), (labels::INCIDENT, &former)];
+        self.labels
+            .iter()
+            .chain(own.into_iter().filter_map(|(name, text)| Some((name, text.as_deref()?))))
+            .collect()
     }
 
     pub(crate) fn is_firing(&self) -> bool {

@@ -4,7 +4,6 @@ use std::fmt;
 
 use safezone_protocol::{Change, Decision};
 use safezone_rules::Rule;
-use safezone_zones::{Limit, Statistic};
 use serde::{Deserialize, Serialize};
 
 use crate::text::{PART_BYTES, clipped};
@@ -31,7 +30,7 @@ impl Counts {
         let records = (sums.len() == rule.condition.dims()).then(|| rule.present_records(sums))??;
         let (failures, failures_are) = (rule.counted_test().map(|test| clipped(test, PART_BYTES)))
             .and_then(|test| {
-                Some(if passes_are_failures(rule, records)? {
+                Some(if rule.passes_are_failures(records)? {
                     (sums[1], format!("have {test}"))
                 } else {
                     (records.saturating_sub(sums[1]), format!("do not have {test}"))
@@ -58,22 +57,6 @@ impl Counts {
             None => format!("{} records", self.records),
         }
     }
-}
-
-/// Of a rule that counts a test: whether the records that pass it take the value toward the limit, and not the others.
-/// None if its formula does not move one way as more of these `records` pass.
-pub(crate) fn passes_are_failures(rule: &Rule, records: i128) -> Option<bool> {
-    let condition = &rule.condition;
-    let is_above = matches!(condition.limit, Limit::Above(_));
-    if matches!(condition.statistic, Statistic::Mean { .. }) {
-        return Some(is_above);
-    }
-    let records = records.max(condition.min_records.into()).max(3);
-    let passes = [0, records / 3, records - records / 3, records];
-    let values = passes.into_iter().filter_map(|passes| condition.estimate(&[records, passes]));
-    let values = Vec::from_iter(values);
-    let (rises, falls) = (values.is_sorted(), values.iter().rev().is_sorted());
-    (rises != falls).then_some(rises == is_above)
 }
 
 impl fmt::Display for Counts {

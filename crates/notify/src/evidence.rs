@@ -1,12 +1,12 @@
 //! What a page says about why it was sent.
 
+use safezone_protocol::blame::Blame;
 use safezone_protocol::store::Fleet;
 use safezone_protocol::{Change, Decision, Epoch, Mover, Phase, RegionMover, SiteId, Status, Tick};
 use safezone_rules::Rule;
 use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
 
-use crate::blame::{Blame, Suspect};
 use crate::text::{PART_BYTES, SUMMARY_BYTES, clipped};
 use crate::{CategoryShare, Counts, category_shares};
 
@@ -64,7 +64,7 @@ pub struct OwnValue {
 
 impl Evidence {
     /// `reason` says why the change is UNCERTAIN, if it is.
-    pub(crate) fn of(change: &Change, rule: &Rule, fleet: &Fleet, reason: Option<String>) -> Self {
+    pub fn of(change: &Change, rule: &Rule, fleet: &Fleet, reason: Option<String>) -> Self {
         let decision = change.status.decision();
         let own_rule = decision.and_then(|it| it.limit).map(|own| rule.judged_by(own));
         let rule = own_rule.as_ref().unwrap_or(rule);
@@ -118,7 +118,7 @@ impl Evidence {
             ..evidence
         };
         if let Some(counts) = counts.filter(|_| decision.value.is_some()) {
-            evidence.place_blame(rule, decision, &counts, fleet);
+            evidence.place_blame(rule, decision, fleet);
             let blame = evidence.blame.as_ref().map_or(String::new(), |blame| format!(", {blame}"));
             evidence.summary += &format!(". {counts}{blame}");
             evidence.counts = Some(counts);
@@ -137,17 +137,18 @@ impl Evidence {
         Self { summary: clipped(summary, SUMMARY_BYTES), ..Self::default() }
     }
 
-    fn place_blame(&mut self, rule: &Rule, decision: &Decision, counts: &Counts, fleet: &Fleet) {
-        let Some(blame) = Blame::new(rule, decision, counts, fleet.members().count()) else { return };
-        let site = |&Mover { site, moved_by, own_value, rest_value, records }: &Mover| {
-            let is_only_site = records == counts.records && rule.condition.statistic.is_per_record();
-            let is_blamed =
-                is_only_site || blame.falls_on(Suspect { moved_by, own_value, rest_value, records });
-            Some(OwnValue { name: name(fleet, site).filter(|_| is_blamed)?, value: own_value })
+    fn place_blame(&mut self, rule: &Rule, decision: &Decision, fleet: &Fleet) {
+        let Some(blame) = Blame::new(rule, decision, fleet.members().count()) else { return };
+        let site = |it: &Mover| {
+            Some(OwnValue {
+                name: name(fleet, it.site).filter(|_| blame.falls_on_site(it))?,
+                value: it.own_value,
+            })
         };
-        let region = |&RegionMover { ref region, moved_by, own_value, rest_value, records }: &RegionMover| {
-            let is_blamed = blame.falls_on(Suspect { moved_by, own_value, rest_value, records });
-            is_blamed.then(|| OwnValue { name: region.clone(), value: own_value })
+        let region = |it: &RegionMover| {
+            blame
+                .falls_on(&it.sums, it.moved_by)?
+                .then(|| OwnValue { name: it.region.clone(), value: it.own_value })
         };
         self.sites = decision.movers.iter().filter_map(site).collect();
         self.regions = decision.regions.iter().filter_map(region).collect();
@@ -179,7 +180,7 @@ fn waiting(reason: &str, fleet: &Fleet, holders: &[SiteId], missing: &[SiteId]) 
         all => format!("until there are complete data from {all} sites, such as {}", awaited.join(", ")),
     };
     let remedy = awaited.first().map(|site| {
-        format!(" To go on without a site, excuse it: safezone sites maintenance {site} --for 2h")
+        format!(" Excusing a site can resolve this page although the failure goes on there: safezone sites maintenance {site} --for 2h")
     });
     let remedy = remedy.unwrap_or_default();
     format!("The data at hand no longer show the failure, but this stays open {until}.{remedy}")

@@ -22,6 +22,9 @@ pub(crate) const INCIDENT: &str = "incident";
 /// Names the fleet in Alertmanager.
 pub(crate) const FLEET: &str = "safezone_fleet";
 
+/// Names the storm that a page opened in, in Alertmanager.
+pub(crate) const STORM: &str = "safezone_storm";
+
 /// The labels that name a rule or one of its groups, whatever the rule's own `labels` are.
 pub(crate) fn of_group<'a>(rule: &'a Rule, group: &'a Group) -> impl Iterator<Item = (String, &'a str)> {
     let values = group.0.iter().map(|(_, value)| value.as_str());
@@ -46,6 +49,8 @@ pub(crate) struct Style {
     row: Row,
     pub fleet: Option<String>,
     pub generation: Epoch,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub storm: Option<String>,
 }
 
 impl Style {

@@ -14,7 +14,7 @@ use crate::paging::{HeldPage, Id, Ids};
 use crate::{Alert, Counts, Evidence, Kind, OwnValue, PagingState};
 
 /// Fewer groups than this are read one by one.
-pub(crate) const GROUPS_MIN: usize = 5;
+pub(crate) const GROUPS_MIN: usize = safezone_protocol::Storm::INCIDENTS_MIN;
 
 const NAMED_GROUPS_MAX: usize = 5;
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Tick};
+use crate::{Epoch, SiteId, Tick};
 
 /// One spell in which an alert fires, whichever sites come and go meanwhile.
 ///
@@ -23,6 +23,23 @@ pub struct Incident {
     /// long after the rule was edited, and so cannot go by the rule.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_shadow: bool,
+    /// The storm that it opened in, if any. It gets this together with its id.
+    #[serde(skip)]
+    pub storm: Option<Storm>,
+}
+
+/// Incidents of one rule that opened in quick succession, and that on-call may be told of together. No status depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Storm {
+    /// When the first of them opened.
+    pub since_unix_s: u32,
+    /// The site that is to blame, if one is.
+    pub site: Option<SiteId>,
+}
+
+impl Storm {
+    /// Fewer incidents than this are read one by one.
+    pub const INCIDENTS_MIN: usize = 5;
 }
 
 /// A value is never NaN.
@@ -45,7 +62,7 @@ impl Incident {
     /// One that opens on the cut at `tick`.
     pub fn opening_at(tick: Tick) -> Self {
         let (id, started_at_unix_ms) = (Epoch::default(), tick.end_ms());
-        Self { id, started_at_unix_ms, phase: Phase::Open, value: None, is_shadow: false }
+        Self { id, started_at_unix_ms, phase: Phase::Open, value: None, is_shadow: false, storm: None }
     }
 
     /// Whether it has its id. It gets that as its first change is sent to the store, so it has one in every stored change.

@@ -4,6 +4,7 @@
 //! `poll_output`, which the caller drains after each input. The daemons and the simulator drive the same code.
 
 pub mod advice;
+pub mod blame;
 mod bounds;
 mod cadence;
 pub mod clock;
@@ -56,7 +57,7 @@ pub use group_sums::{
     Dictionary, GroupKeys, GroupSums, Integers, KeyBits, KeyFilter, PagedIntegers, Reserve, Row,
 };
 pub use ids::{CoordinatorId, Epoch, LogId, MachineTime, Now, SiteId, TICK_MS, Term, Tick};
-pub use incident::{Incident, Phase};
+pub use incident::{Incident, Phase, Storm};
 pub use key_set::KeySet;
 pub use leader::Coverage;
 pub use lineage::{Edition, Lineage};
@@ -65,7 +66,8 @@ pub use progress::{Progress, Wait, Work};
 pub use scope_status::{Crowding, ScopeStatus};
 pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, SourcesSummary, Span, Uncounted};
 pub use status::{
-    AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, Reason, RegionMover, Status, Unseen,
+    AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, OtherMovers, Reason, RegionMover,
+    Status, Unseen,
 };
 pub use view::{
     GroupCursor, GroupView, Handover, KeyLease, Mode, Point, RuleView, SiteView, Unwatched, View,

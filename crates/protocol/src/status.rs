@@ -101,7 +101,7 @@ impl Cut {
 }
 
 /// How far one site moved a value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mover {
     /// The site.
     pub site: SiteId,
@@ -109,10 +109,8 @@ pub struct Mover {
     pub moved_by: f64,
     /// The value over this site's sums alone, if they have one.
     pub own_value: Option<f64>,
-    /// The value over the other sites' sums. It is left out with no `moved_since`, as `moved_by` then gives it.
-    pub rest_value: Option<f64>,
-    /// How many records this site has in the window.
-    pub records: u64,
+    /// Those sums. They are empty in a change that an earlier release stored.
+    pub sums: Vec<i128>,
 }
 
 /// How far the sites of one region moved a value.
@@ -124,10 +122,17 @@ pub struct RegionMover {
     pub moved_by: f64,
     /// The value over their sums alone, if they have one.
     pub own_value: Option<f64>,
-    /// The value over the other sites' sums. It is left out with no `moved_since`, as `moved_by` then gives it.
-    pub rest_value: Option<f64>,
-    /// How many records those sites have in the window.
-    pub records: u64,
+    /// Those sums, as for a site.
+    pub sums: Vec<i128>,
+}
+
+/// The sites that moved a value the same way as those that are named, but less.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherMovers {
+    /// How many they are.
+    pub sites: u32,
+    /// How many of them are across by themselves.
+    pub across: u32,
 }
 
 /// A value, and the cut that it was computed from.
@@ -143,6 +148,9 @@ pub struct Decision {
     pub compares_sites: bool,
     /// The sites that moved the value most, the strongest first.
     pub movers: Vec<Mover>,
+    /// Those that did not fit in that list.
+    #[serde(default)]
+    pub other_movers: OtherMovers,
     /// The regions that moved it most, the strongest first.
     pub regions: Vec<RegionMover>,
     /// The earlier cut that movers are measured from. With none, a site is compared with its absence.

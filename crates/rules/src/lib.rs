@@ -3,6 +3,7 @@
 //! `file` reads the TOML, `syntax` parses each `value` and `where`, and `compile` turns those into a
 //! statistic and the sums that it reads. `sums` shares the sums between rules, and computes them.
 
+pub mod chance;
 mod compile;
 mod decimal;
 mod diff;

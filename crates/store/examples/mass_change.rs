@@ -72,6 +72,7 @@ fn commit(keys: &[u64], after: Epoch, phase: Phase) -> Commit {
             phase,
             value,
             is_shadow: false,
+            storm: None,
         });
         let change = Change {
             epoch: Epoch(epoch),

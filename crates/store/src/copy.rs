@@ -188,6 +188,11 @@ impl LocalCopy {
         self.history.change(epoch).or_else(|| self.statuses.all().find(|last| last.epoch() == epoch))
     }
 
+    /// The same, if it is in the history. That takes no search.
+    pub fn recent_change(&self, epoch: Epoch) -> Option<&Published> {
+        self.history.change(epoch)
+    }
+
     /// A rule's own last change, under any leader.
     pub fn last_of_rule(&self, rule: &str) -> Option<&Published> {
         self.statuses.of_rule(rule)

@@ -10,6 +10,7 @@ pub struct GroupFilter(Vec<Test>);
 /// A text that is searched for is in lower case.
 #[derive(Clone, Debug)]
 enum Test {
+    /// It may also name one value, as a page does: `customer=acm`, or `customer="acme"` for the whole of it.
     AnyContains(String),
     Contains {
         name: String,
@@ -46,7 +47,14 @@ impl GroupFilter {
         let value_of = |wanted: &str| group.0.iter().find(|(name, _)| name == wanted).map(|(_, value)| value);
         self.0.iter().all(|test| match test {
             Test::AnyContains(text) => {
+                let is_named = |(name, value): &(String, String)| {
+                    let Some((wanted, text)) = text.split_once('=') else { return false };
+                    let whole = text.trim().strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+                    name.to_lowercase() == wanted.trim()
+                        && whole.map_or_else(|| contains(value, text.trim()), |it| value.to_lowercase() == it)
+                };
                 group.0.iter().map(|(_, value)| &**value).chain(rule).any(|it| contains(it, text))
+                    || group.0.iter().any(is_named)
             }
             Test::Contains { name, text } => value_of(name).is_some_and(|value| contains(value, text)),
             Test::Is { name, spellings } => value_of(name).is_some_and(|value| spellings.contains(value)),

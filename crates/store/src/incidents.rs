@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use safezone_protocol::store::{OfGroup, StateRow, Stored};
-use safezone_protocol::{Epoch, Group, Incident};
+use safezone_protocol::{Epoch, Group, Incident, Phase, SiteId};
 
 use crate::ended::Ended;
 use crate::record::{Record, Stamp};
@@ -69,6 +69,10 @@ pub struct IncidentQuery<'a> {
     pub state: Option<json::IncidentState>,
     /// Only those of these groups.
     pub groups: Option<&'a GroupFilter>,
+    /// Only those that were open at some time from the first of these, in Unix ms, to the second.
+    pub during: (u64, u64),
+    /// Only those that are held for this site, or with `*` for any.
+    pub waiting_for: Option<&'a str>,
     /// Only those with a lower id.
     pub before: Option<Epoch>,
     /// The most to give.
@@ -105,6 +109,19 @@ impl Row<'_> {
         }
     }
 
+    fn ended_at_unix_ms(&self) -> Option<u64> {
+        match self {
+            Self::Ended(ended) => Some(ended.at_unix_ms),
+            Self::EndedBy(change) => Some(change.like().at_unix_ms),
+            Self::Live(_) => None,
+        }
+    }
+
+    fn waiting_for(&self) -> Vec<SiteId> {
+        let state = if let Self::Live(row) = self { row.state() } else { None };
+        state.map(|it| it.waiting_for().to_vec()).unwrap_or_default()
+    }
+
     fn group(&self) -> Group {
         match self {
             Self::Ended(ended) => ended.alert.group.clone(),
@@ -118,7 +135,14 @@ impl Incidents {
     /// One page of them, newest first.
     pub fn list(&self, query: IncidentQuery<'_>) -> json::Incidents {
         let is_wanted = |(incident, row): &(Incident, Row<'_>)| {
+            let is_held_for = |name: &str| {
+                let is_it = |site| name == "*" || render::name(site, &self.stored.fleet) == name;
+                incident.phase == Phase::Held && row.waiting_for().into_iter().any(is_it)
+            };
             incident.is_numbered()
+                && incident.started_at_unix_ms <= query.during.1
+                && row.ended_at_unix_ms().is_none_or(|end_ms| end_ms >= query.during.0)
+                && query.waiting_for.is_none_or(is_held_for)
                 && query.state.is_none_or(|state| state == render::incident_state(*incident))
                 && query.rule.is_none_or(|rule| rule == row.rule())
                 && query
@@ -145,14 +169,11 @@ impl Incidents {
     }
 
     fn render(&self, row: &Row<'_>) -> Option<json::ListedIncident> {
-        let (holders, ended_at_unix_ms) = match row {
-            Row::Ended(ended) => (Vec::new(), Some(ended.at_unix_ms)),
-            Row::EndedBy(change) => (Vec::new(), Some(change.like().at_unix_ms)),
-            Row::Live(row) => (row.state()?.waiting_for().to_vec(), None),
-        };
+        let (holders, ended_at_unix_ms) = (row.waiting_for(), row.ended_at_unix_ms());
         Some(json::ListedIncident {
             rule: row.rule().to_owned(),
             group: render::group(&row.group()),
+            limit: None,
             incident: render::incident(row.incident()?, &holders, ended_at_unix_ms, &self.stored.fleet),
         })
     }

@@ -1,11 +1,12 @@
 //! From the protocol's types to the API's.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
 
 use safezone_protocol::store::{AlertState, Fleet};
 use safezone_protocol::{
     Caveat, Change, Cut, Decision, Group, Incident, Inputs, Phase, Reason, RegionMover, RuleView, SiteId,
-    Status, Tick, View,
+    Status, Storm, Tick, View,
 };
 use safezone_zones::Undefined;
 
@@ -168,6 +169,9 @@ pub(crate) fn cut(change: &Change, cuts: &[Cut], fleet: &Fleet) -> Option<json::
                 own_value: mover.own_value,
             })
             .collect(),
+        other_movers: decision.other_movers.sites,
+        other_movers_across: decision.other_movers.across,
+        blame: None,
         moved_since_tick: decision.moved_since.map(|tick| tick.0),
     })
 }
@@ -175,6 +179,13 @@ pub(crate) fn cut(change: &Change, cuts: &[Cut], fleet: &Fleet) -> Option<json::
 /// A group, by the names in its rule's `by`.
 pub fn group(group: &Group) -> BTreeMap<String, String> {
     group.0.iter().cloned().collect()
+}
+
+/// A storm's name: `at oslo since 2027-01-10T03:12:45Z`.
+pub fn storm(Storm { since_unix_s, site }: Storm, fleet: &Fleet) -> String {
+    let since = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(since_unix_s.into()));
+    let place = site.map(|site| format!("at {} ", name(site, fleet)));
+    format!("{}since {since}", place.unwrap_or_default())
 }
 
 /// A site's name.

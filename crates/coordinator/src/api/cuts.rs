@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use safezone_net::http::ApiError;
-use safezone_notify::category_shares;
+use safezone_notify::{Evidence, category_shares};
 use safezone_protocol::store::{Fleet, Member};
 use safezone_protocol::{Caveat, Change, Epoch, Gap, Tick};
 use safezone_rules::table::OwnLimit;
@@ -38,6 +38,8 @@ pub async fn cut(State(api): Shared, Path(epoch): Path<u64>) -> Answer<json::Cut
     let rules = rules_of(store, &published.change()).await;
     let rule = rules.iter().flat_map(|it| it.rules()).find(|rule| rule.name == cut.rule);
     let categories = rule.and_then(|rule| categories(rule, &published.change())).unwrap_or_default();
+    let blame =
+        rule.and_then(|rule| Evidence::of(&published.change(), rule, &store.stored().fleet, None).blame);
     let accepted_losses = accepted_losses(&cut, rule, &store.stored().fleet);
     // A grouped rule's own change is of no one key.
     let of_rule = rule.filter(|rule| rule.table.is_none() || !cut.group.is_empty()).map(Rule::own_limit);
@@ -47,7 +49,7 @@ pub async fn cut(State(api): Shared, Path(epoch): Path<u64>) -> Answer<json::Cut
         recover_at: own.and_then(|it| it.recover_at),
         ..cut
     };
-    Ok(Json(json::Cut { categories, accepted_losses, ..cut }))
+    Ok(Json(json::Cut { categories, blame, accepted_losses, ..cut }))
 }
 
 async fn rules_of(store: &Store, change: &Change) -> Option<Arc<RuleSet>> {

@@ -1,12 +1,14 @@
 //! The groups of a rule that need attention.
 
 use std::cmp::{Ordering, Reverse};
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
 use safezone_notify::Counts;
 use safezone_protocol::Group;
+use safezone_rules::table::Limits;
 use safezone_store::{DetachedRule, GroupFilter, ServedRule};
 use safezone_zones::Limit;
 use serde::Deserialize;
@@ -90,6 +92,12 @@ pub async fn worst(
     let rule = api.detach(&name, query.show).await?;
     let served = rule.served();
     let tiers = select(&served, query.show, &GroupFilter::of_query(all, std::slice::from_ref(served.rule)));
+    let limits = Limits::new(Arc::new(served.rule.clone()), &api.replica.store.stored().tables);
+    let describe = |&Rank { group, latest, .. }: &Rank| WorstGroup {
+        status: served.group_status(group),
+        latest,
+        limit: limits.rule_of(group.split(served.rule).0.as_ref()).own_limit().threshold(),
+    };
     let mut groups = Vec::new();
     for tier in &tiers {
         let room = query.limit.unwrap_or(usize::MAX) - groups.len();
@@ -100,9 +108,7 @@ pub async fn worst(
             ranks.truncate(room);
         }
         ranks.sort_unstable_by(Rank::worst_first);
-        groups.extend(
-            ranks.iter().map(|it| WorstGroup { status: served.group_status(it.group), latest: it.latest }),
-        );
+        groups.extend(ranks.iter().map(describe));
     }
     Ok(Json(WorstGroups { groups, total: tiers.iter().map(Vec::len).sum() }))
 }

@@ -22,6 +22,12 @@ pub struct ListQuery {
     /// Only those that are open, or those that have ended.
     #[param(inline)]
     state: Option<IncidentState>,
+    /// Only those that were still open at this time, or opened later.
+    from_unix_ms: Option<u64>,
+    /// Only those that had opened by this time.
+    to_unix_ms: Option<u64>,
+    /// Only those that are held for this site, or with `*` for any.
+    waiting_for: Option<String>,
     /// The `next` of the page before. It may also be given under that name.
     #[serde(alias = "next")]
     cursor: Option<u64>,
@@ -48,6 +54,22 @@ pub async fn list(
     }
     let incidents = api.replica.read_linearizable(|leased| Some(leased.copy.incidents())).await?;
     let (rule, before) = (query.rule.as_deref(), query.cursor.map(Epoch));
-    let filter = GroupFilter::of_query(all, api.replica.store.stored().rules.set.rules());
-    Ok(Json(incidents.list(IncidentQuery { rule, groups: Some(&filter), state: query.state, before, limit })))
+    let running = api.replica.store.stored().rules;
+    let filter = GroupFilter::of_query(all, running.set.rules());
+    let mut page = incidents.list(IncidentQuery {
+        rule,
+        groups: Some(&filter),
+        state: query.state,
+        during: (query.from_unix_ms.unwrap_or(0), query.to_unix_ms.unwrap_or(u64::MAX)),
+        waiting_for: query.waiting_for.as_deref(),
+        before,
+        limit,
+    });
+    let has_own_limits =
+        |name: &str| running.set.rules().iter().any(|it| it.name == name && it.has_own_limits());
+    for listed in page.incidents.iter_mut().filter(|it| has_own_limits(&it.rule)) {
+        let opening = api.replica.store.copy().recent_change(Epoch(listed.incident.id)).cloned();
+        listed.limit = opening.and_then(|it| it.change().status.decision()?.limit?.threshold());
+    }
+    Ok(Json(page))
 }

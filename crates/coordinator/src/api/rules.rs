@@ -197,6 +197,8 @@ fn describe(rule: &Rule, copy: &LocalCopy, served: Option<&ServedRule>) -> json:
         shadow: rule.is_shadow,
         above,
         below,
+        min_records: rule.condition.min_records,
+        fingerprint: format!("{:016x}", rule.fingerprint),
         window_ms: rule.window_ticks * TICK_MS,
         labels: rule.labels.clone(),
         annotations: rule.annotations.clone(),

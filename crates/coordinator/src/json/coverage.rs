@@ -71,6 +71,9 @@ pub struct GroupReading {
     pub reason: Option<String>,
     /// How many records are in the window.
     pub records: u64,
+    /// If the value counts a test, how many of them take it toward the limit.
+    #[serde(default)]
+    pub failures: Option<u64>,
     /// Whether any site that answered knows the key. Sites forget a key once it has no records in the window.
     pub seen: bool,
     /// Whether it leaves some input out.
@@ -103,6 +106,9 @@ pub struct WorstGroup {
     /// Its status.
     #[serde(flatten)]
     pub status: RuleStatus,
-    /// The newest value that the leader has, over the data at hand.
+    /// The newest value that the leader has, over the data at hand. It can be a minute old.
     pub latest: Option<Point>,
+    /// Its limit now, which may be from its row.
+    #[serde(default)]
+    pub limit: Option<f64>,
 }

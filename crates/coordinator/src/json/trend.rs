@@ -71,6 +71,12 @@ pub struct Rule {
     /// Whether it is a shadow rule, which sends no page and no ticket.
     #[serde(default)]
     pub shadow: bool,
+    /// With fewer records than this in its window, a rule or group has no value, and cannot fire.
+    #[serde(default)]
+    pub min_records: u64,
+    /// It changes with anything that its statuses depend on, and with no other edit.
+    #[serde(default)]
+    pub fingerprint: String,
     /// The length of its window.
     pub window_ms: u64,
     /// Passed on to pages.

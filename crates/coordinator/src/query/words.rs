@@ -20,10 +20,10 @@ pub fn words(explanation: &Explanation) -> String {
             None => format!("no {name}"),
         };
         let values = Vec::from_iter(explanation.by.iter().map(value)).join(" ");
-        let own = row.value.map_or(String::new(), |value| format!("{} in ", short(value)));
+        let own = row.value.map_or(String::new(), |value| format!(", whose value is {}", short(value)));
         let without =
-            row.value_without.map_or(String::new(), |value| format!("; without them {}", short(value)));
-        format!("{values}: {own}{} records{without}", row.records)
+            row.value_without.map_or(String::new(), |value| format!("; without them it is {}", short(value)));
+        format!("{values}: {} records{own}{without}", row.records)
     };
     // No row pushes a total that is too low.
     let has_culprit = explanation.rows.iter().any(|row| row.pushes_across);

@@ -121,6 +121,7 @@ fn annotations<'a>(
         ("blame", evidence.blame.as_ref()),
     ];
     let facts = [
+        ("group", list(&Vec::from_iter(alert.group.iter()), |(name, value)| format!("{name} {value:?}"))),
         ("epoch", Some(evidence.epoch.to_string())),
         (GENERATION, Some(alert.generation.to_string())),
         ("incidents", alert.covers.map(|it| it.count.to_string())),

@@ -8,10 +8,10 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use safezone_protocol::store::OfGroup;
-use safezone_protocol::{AlertId, Epoch, Incident};
+use safezone_protocol::{AlertId, Epoch, Incident, Storm};
 use safezone_rules::Rule;
-use safezone_store::Published;
 use safezone_store::record::Stamp;
+use safezone_store::{Published, render};
 
 use super::book::Book;
 use super::page::{Basis, Class, End, FIRST_TICKET, Finding, Id, Ids, Page, Rank, Text, Why};
@@ -123,6 +123,7 @@ impl Intake {
         let mut style =
             nth.map_or_else(|| Style::plain(names()), |nth| Style::of(&book.stored.rules.set.rules()[nth]));
         style.fleet.clone_from(&book.fleet);
+        style.storm = storm_of(&run[0]).map(|storm| render::storm(storm, &book.stored.fleet));
         style.generation = Some(book.generation()).filter(|began| last >= *began).unwrap_or_default();
         let (rules, tables) = (book.stored.rules.set.clone(), book.stored.tables.clone());
         let basis = Arc::new(Basis { stamp: run[0].stamp(), rules, nth, tables, style: style.into() });
@@ -142,10 +143,15 @@ impl Intake {
     }
 }
 
+fn storm_of(change: &Published) -> Option<Storm> {
+    change.incident()?.storm
+}
+
 fn are_of_one_run(one: &Published, next: &Published) -> bool {
     let names = |it| Published::like(it).group.labels().map(|(name, _)| name);
     std::ptr::eq(one.like(), next.like())
-        || ((one.stamp(), one.rule()) == (next.stamp(), next.rule()) && names(one).eq(names(next)))
+        || ((one.stamp(), one.rule(), storm_of(one)) == (next.stamp(), next.rule(), storm_of(next))
+            && names(one).eq(names(next)))
 }
 
 /// Takes in one change. Gives the id of any page that it opens.

@@ -15,7 +15,7 @@ use safezone_store::record::Stamp;
 use safezone_store::{Published, render};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::labels::{self, FLEET, INCIDENT, Style};
+use crate::labels::{self, FLEET, INCIDENT, STORM, Style};
 use crate::{Alert, Counts, Evidence, Kind, Labels};
 
 /// The id of a page's incident. Tickets and summaries are numbered from [`FIRST_TICKET`].
@@ -201,7 +201,7 @@ impl Page {
     }
 
     pub(super) fn is_listed_as(&self, rule: &str, id: Id, listed: &Labels) -> bool {
-        matches!(&self.text, Text::Styled(style) if self.labels(rule, id).with(FLEET, style.fleet.as_deref()) == *listed)
+        matches!(&self.text, Text::Styled(style) if self.labels(rule, id).with(FLEET, style.fleet.as_deref()).with(STORM, style.storm.as_deref()) == *listed)
     }
 
     /// What a storm's pages are ranked by.
@@ -224,6 +224,7 @@ impl Page {
             Text::Styled(style) => Alert {
                 group: labels::values_of(&self.group()),
                 fleet: style.fleet.clone(),
+                storm: style.storm.clone(),
                 generation: style.generation,
                 ..Alert::new(
                     Kind::Crossing,

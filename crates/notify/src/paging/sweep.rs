@@ -158,11 +158,12 @@ impl PagingState {
             let lost = Alert {
                 group: labels::values_of(&alert.group),
                 fleet: held.labels.get(FLEET).map(str::to_owned),
+                storm: held.labels.get(labels::STORM).map(str::to_owned),
                 incident: Some(Incident { id, started_at_unix_ms, ..Incident::opening_at(Tick(0)) }),
                 generation,
                 ..Alert::new(
                     Kind::Crossing,
-                    held.labels.without(FLEET),
+                    held.labels.without(FLEET).without(labels::STORM),
                     started_at_unix_ms,
                     Evidence::default(),
                 )

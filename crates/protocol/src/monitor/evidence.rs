@@ -7,7 +7,7 @@ use safezone_zones::{Condition, Finding, Limit};
 
 use super::Scope;
 use super::cut::{add_up, difference};
-use crate::{Mover, RegionMover, SiteId};
+use crate::{Decision, Mover, OtherMovers, RegionMover, SiteId};
 
 /// The label that says which region a site is in.
 const REGION: &str = "region";
@@ -31,12 +31,6 @@ pub(super) struct Comparison<'a> {
     pub rose: bool,
 }
 
-/// Who moved a value most, the strongest first.
-pub(super) struct Explanation {
-    pub movers: Vec<Mover>,
-    pub regions: Vec<RegionMover>,
-}
-
 /// How far the value of some sums lies beyond the limit, however few their records are.
 pub(super) fn excess_under(condition: &Condition) -> impl Fn(&[i128]) -> Option<f64> {
     let condition = Condition { min_records: 0, ..condition.clone() };
@@ -58,22 +52,31 @@ pub(super) fn failing(condition: &Condition, parts: &SumsBySite<'_>) -> Vec<Site
 }
 
 impl Comparison<'_> {
-    /// The sites and the regions that moved the value most. A site with no `earlier` sums is compared with its absence.
-    pub fn movers(&self, parts: &SumsBySite<'_>, earlier: &SumsBySite<'_>, scope: &Scope) -> Explanation {
+    /// Gives a decision the sites and the regions that moved the value most. A site with no `earlier` sums is compared with
+    /// its absence.
+    pub fn add_movers(
+        &self,
+        decision: &mut Decision,
+        parts: &SumsBySite<'_>,
+        earlier: &SumsBySite<'_>,
+        scope: &Scope,
+    ) {
         let mut regions: BTreeMap<&String, Vec<SiteId>> = BTreeMap::new();
         for site in parts.keys() {
             if let Some(region) = scope.fleet.sites[site.index()].labels.get(REGION) {
                 regions.entry(region).or_default().push(*site);
             }
         }
-        let sites = self.strongest(parts, earlier, parts.keys().map(|site| (*site, vec![*site])));
-        let region = |(region, Mover { moved_by, own_value, rest_value, records, .. }): (&String, _)| {
-            RegionMover { region: region.clone(), moved_by, own_value, rest_value, records }
+        let (sites, others) = self.strongest(parts, earlier, parts.keys().map(|site| (*site, vec![*site])));
+        let region = |(region, Mover { moved_by, own_value, sums, .. }): (&String, _)| RegionMover {
+            region: region.clone(),
+            moved_by,
+            own_value,
+            sums,
         };
-        Explanation {
-            movers: sites.into_iter().map(|(site, mover)| Mover { site, ..mover }).collect(),
-            regions: self.strongest(parts, earlier, regions).into_iter().map(region).collect(),
-        }
+        decision.movers = sites.into_iter().map(|(site, mover)| Mover { site, ..mover }).collect();
+        decision.regions = self.strongest(parts, earlier, regions).0.into_iter().map(region).collect();
+        (decision.other_movers, decision.compares_sites) = (others, true);
     }
 
     /// The sets of sites that pushed the value furthest. A set that pulled against the way the
@@ -83,7 +86,7 @@ impl Comparison<'_> {
         parts: &SumsBySite<'_>,
         earlier: &SumsBySite<'_>,
         sets: impl IntoIterator<Item = (K, Vec<SiteId>)>,
-    ) -> Vec<(K, Mover)> {
+    ) -> (Vec<(K, Mover)>, OtherMovers) {
         let (condition, dims) = (Condition { min_records: 0, ..self.condition.clone() }, self.total.len());
         let moved = |(key, sites): (K, Vec<SiteId>)| {
             let sums_in = |parts: &SumsBySite<'_>| {
@@ -101,14 +104,16 @@ impl Comparison<'_> {
         };
         let mut sets: Vec<_> = sets.into_iter().filter_map(moved).collect();
         sets.sort_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
-        let describe = |(key, moved_by, own): (K, f64, Vec<i128>)| {
-            let own_value = condition.judge(&own).value();
-            let rest_value =
-                condition.estimate(&difference(self.total, &own)).filter(|_| !earlier.is_empty());
-            let records = u64::try_from(condition.count(&own)).unwrap_or(0);
-            (key, Mover { moved_by, own_value, rest_value, records, ..Mover::default() })
+        let mut others = OtherMovers::default();
+        for (_, _, own) in sets.split_off(sets.len().min(NAMED)) {
+            others.sites += 1;
+            others.across +=
+                u32::from(condition.estimate(&own).is_some_and(|it| condition.limit.is_across(it)));
+        }
+        let describe = |(key, moved_by, sums): (K, f64, Vec<i128>)| {
+            (key, Mover { moved_by, own_value: condition.judge(&sums).value(), sums, ..Mover::default() })
         };
-        sets.into_iter().take(NAMED).map(describe).collect()
+        (sets.into_iter().map(describe).collect(), others)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Keeping open incidents true: which sites are failing now, and the value that clients were last told.
+//! Keeping open incidents true: which sites are failing or missing now, and the value that clients were last told.
 //!
 //! A review goes by each site's newest sums, which cost no message and are of different ticks. So it decides no status.
 
@@ -50,6 +50,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         let mut newest = BTreeMap::from_iter(self.prover.newest_parts(&slots));
         let (mut restated, is_silent) = (0, fires_on_silence(self.rule()));
+        let returned = scope.last_return();
         for slot in slots {
             if restated == RESTATED_MAX {
                 self.reviews.next = Some(slot);
@@ -65,6 +66,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             {
                 watch.note_failing(&failing);
             }
+            watch.note_return(returned);
             restated += usize::from(watch.refresh_if_stale(round, value));
         }
     }

@@ -7,29 +7,34 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use safezone_rules::RuleSet;
 
-use crate::store::{Commit, OfGroup};
+use super::storms::Storms;
+use crate::store::{Commit, Fleet, OfGroup};
 use crate::{Change, Incident, Status};
 
 /// The live incidents that got their ids in this term, as they opened, by their rules and the digests of their groups.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Numbering(BTreeMap<String, HashMap<u128, Incident, FixedState>>);
+pub(super) struct Numbering(BTreeMap<String, (HashMap<u128, Incident, FixedState>, Storms)>);
 
 impl Numbering {
-    /// Fills in the ids and the opening values that a commit lacks. Its changes have their epochs.
-    pub fn number(&mut self, commit: &mut Commit) {
+    /// Fills in the ids, opening values and storms that a commit lacks. Its changes have their epochs.
+    pub fn number(&mut self, commit: &mut Commit, rules: &RuleSet, fleet: &Fleet) {
         for changes in commit.changes.chunk_by_mut(|a, b| a.rule == b.rule) {
-            let known = self.0.entry(changes[0].rule.clone()).or_default();
+            let (known, storms) = self.0.entry(changes[0].rule.clone()).or_default();
+            let rule = rules.rules().iter().find(|rule| rule.name == changes[0].rule);
             let lacking = changes.iter_mut().filter(|it| it.incident.is_some_and(|it| !it.is_numbered()));
             // With the digests at hand, the processor looks several up at once.
             let lacking = Vec::from_iter(lacking.map(|change| (change.group.digest(), change)));
             std::hint::black_box(lacking.iter().filter(|(group, _)| known.contains_key(group)).count());
             for (group, change) in lacking {
                 let Some(incident) = change.incident else { continue };
-                let value = change.status.decision().and_then(|it| it.value);
-                let incident = recall(known.get(&group), incident).unwrap_or(Incident {
-                    id: change.epoch,
-                    value,
-                    ..incident
+                let found = change.status.decision();
+                let incident = recall(known.get(&group), incident).unwrap_or_else(|| {
+                    let pages = rule.zip(found).filter(|_| incident.is_live() && !incident.is_shadow);
+                    let storm = pages.and_then(|(rule, found)| {
+                        storms.forget_ended(|other| other != group && known.contains_key(&other));
+                        storms.take(group, incident.started_at_unix_ms, (rule, found, fleet))
+                    });
+                    Incident { id: change.epoch, value: found.and_then(|it| it.value), storm, ..incident }
                 });
                 change.incident = Some(incident);
                 _ = if incident.is_live() { known.insert(group, incident) } else { known.remove(&group) };
@@ -42,7 +47,7 @@ impl Numbering {
             let own = changes.next_if(|it| Arc::ptr_eq(&it.group.0, &alert.group.0) && it.rule == alert.rule);
             let incident = state.as_mut().and_then(|state| state.incident.as_mut());
             if let Some(incident) = incident.filter(|it| !it.is_numbered()) {
-                let known = || self.0.get(&alert.rule)?.get(&alert.group.digest());
+                let known = || self.0.get(&alert.rule)?.0.get(&alert.group.digest());
                 let own = recall(own.and_then(|it| it.incident.as_ref()), *incident);
                 *incident = own.or_else(|| recall(known(), *incident)).unwrap_or(*incident);
             }
@@ -51,7 +56,7 @@ impl Numbering {
 
     /// Whether a change only ends an incident of a removed rule whose opening was dropped with that rule's other changes.
     pub fn ends_what_never_opened(&self, change: &Change) -> bool {
-        let known = || self.0.get(&change.rule)?.get(&change.group.digest());
+        let known = || self.0.get(&change.rule)?.0.get(&change.group.digest());
         change.status == Status::RULE_REMOVED
             && change.incident.is_some_and(|it| !it.is_numbered() && recall(known(), it).is_none())
     }
@@ -64,5 +69,5 @@ impl Numbering {
 
 fn recall(known: Option<&Incident>, incident: Incident) -> Option<Incident> {
     let known = known.filter(|it| it.started_at_unix_ms == incident.started_at_unix_ms)?;
-    Some(Incident { id: known.id, value: known.value, ..incident })
+    Some(Incident { id: known.id, value: known.value, storm: known.storm, ..incident })
 }

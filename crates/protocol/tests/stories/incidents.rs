@@ -565,7 +565,6 @@ fn a_higher_limit_does_not_end_an_incident_on_a_cut_from_before_the_edit() {
 
 /// See journal/bugs/page-has-stale-words.md.
 #[test]
-#[should_panic(expected = "its page names a site that is back")]
 fn a_groups_page_stops_naming_one_of_two_missing_sites_once_that_is_back() {
     let mut stage = paged_beside_a_missing_site(&configs("")[2]);
     stage.cut_off.insert((0, 0));

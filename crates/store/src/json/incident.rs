@@ -57,6 +57,9 @@ pub struct ListedIncident {
     pub rule: String,
     /// The group, by the names in the rule's `by`. It is empty for a rule that has no groups.
     pub group: BTreeMap<String, String>,
+    /// The limit that it crossed, if its rule takes limits from a table and its first change is still retained.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<f64>,
     /// The incident.
     #[serde(flatten)]
     pub incident: Incident,

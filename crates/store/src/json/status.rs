@@ -221,6 +221,15 @@ pub struct Cut {
     pub accepted_losses: Vec<AcceptedLoss>,
     /// The sites that moved the value most, the strongest first.
     pub movers: Vec<Mover>,
+    /// How many other sites moved it the same way, but less.
+    #[serde(default)]
+    pub other_movers: u32,
+    /// How many of those are across by themselves.
+    #[serde(default)]
+    pub other_movers_across: u32,
+    /// Where the value is across, in the words of its page: `everywhere`, `at oslo, lima` or `in region eu`. Null if the sites were not compared.
+    #[serde(default)]
+    pub blame: Option<String>,
     /// The same for regions: the values of the sites' `region` label.
     #[serde(default)]
     pub regions: Vec<Region>,

@@ -7,7 +7,7 @@ use anyhow::Context;
 use safezone_protocol::store::{AlertState, Fleet, HighWaterMark, Maintenance, Member, Row, StateRow};
 use safezone_protocol::{
     AlertId, Caveat, Change, Crowding, Cut, Decision, Epoch, Group, Incident, LogId, Phase, Reason,
-    ScopeStatus, SiteId, Status, Term, Tick, Unseen,
+    ScopeStatus, SiteId, Status, Storm, Term, Tick, Unseen,
 };
 use safezone_rules::table::Shard;
 use safezone_zones::Undefined;
@@ -195,13 +195,23 @@ fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
 }
 
 impl From<Incident> for schema::Incident {
-    fn from(Incident { id, started_at_unix_ms, phase, value, is_shadow }: Incident) -> Self {
+    fn from(Incident { id, started_at_unix_ms, phase, value, is_shadow, storm }: Incident) -> Self {
         let phase = match phase {
             Phase::Open => schema::Phase::Open,
             Phase::Held => schema::Phase::Held,
             Phase::Ended => schema::Phase::Ended,
         };
-        Self { id: id.0, started_at_unix_ms, phase: phase.into(), value, is_shadow }
+        let (storm_since_unix_s, storm_site) =
+            (storm.map(|it| it.since_unix_s), storm.and_then(|it| Some(it.site?.0)));
+        Self {
+            id: id.0,
+            started_at_unix_ms,
+            phase: phase.into(),
+            value,
+            is_shadow,
+            storm_since_unix_s,
+            storm_site,
+        }
     }
 }
 
@@ -218,6 +228,9 @@ impl From<schema::Incident> for Incident {
             phase,
             value: stored.value,
             is_shadow: stored.is_shadow,
+            storm: stored
+                .storm_since_unix_s
+                .map(|since_unix_s| Storm { since_unix_s, site: stored.storm_site.map(SiteId) }),
         }
     }
 }

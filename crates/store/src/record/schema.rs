@@ -236,6 +236,10 @@ pub struct Incident {
     pub value: Option<f64>,
     #[prost(bool, tag = "110")]
     pub is_shadow: bool,
+    #[prost(uint32, optional, tag = "115")]
+    pub storm_since_unix_s: Option<u32>,
+    #[prost(uint32, optional, tag = "116")]
+    pub storm_site: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -288,9 +292,16 @@ pub struct Decision {
     pub below: Option<f64>,
     #[prost(double, optional, tag = "22")]
     pub recover_at: Option<f64>,
+    /// The sums of each of `movers` and then of `regions`, end to end and encoded as `sums` is.
+    #[prost(bytes, optional, tag = "115")]
+    pub mover_sums: Option<Vec<u8>>,
+    #[prost(uint32, tag = "116")]
+    pub other_movers: u32,
+    #[prost(uint32, tag = "117")]
+    pub other_movers_across: u32,
 }
 
-/// A site or a region.
+/// A site or a region. Earlier releases stored two numbers that follow from its sums, under the tags 5 and 6.
 #[derive(Clone, PartialEq, Message)]
 pub struct Mover {
     #[prost(uint32, tag = "1")]
@@ -301,10 +312,6 @@ pub struct Mover {
     pub moved_by: f64,
     #[prost(double, optional, tag = "4")]
     pub own_value: Option<f64>,
-    #[prost(double, optional, tag = "5")]
-    pub rest_value: Option<f64>,
-    #[prost(uint64, tag = "6")]
-    pub records: u64,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash, Message)]

@@ -20,14 +20,21 @@ fn storm(variety: Option<u64>) -> Commit {
         let (group, value) = (Group(labels.collect()), (!differs("value")).then(|| dice("value") as f64));
         let incident = (!differs("incident")).then(|| Incident {
             is_shadow: differs("shadow"),
+            storm: differs("storm").then(|| safezone_protocol::Storm {
+                since_unix_s: 9,
+                site: differs("site").then_some(SiteId(0)),
+            }),
             id: epoch(5, if differs("id") { dice("id") % count } else { count }),
             started_at_unix_ms: if differs("start") { dice("start") } else { 7 },
             phase: if differs("phase") { Phase::Held } else { Phase::Open },
             value: if differs("opening") { Some(-1.5) } else { value },
         });
         let sums = vec![(dice("sum") % 10_000).into(), if differs("sums") { i128::MIN } else { 3 }];
-        let mover =
-            safezone_protocol::Mover { site: SiteId(2), records: dice("records"), ..Default::default() };
+        let mover = safezone_protocol::Mover {
+            site: SiteId(2),
+            sums: vec![dice("records").into()],
+            ..Default::default()
+        };
         let (movers, compares_sites) =
             (Vec::from_iter(differs("moved").then_some(mover)), differs("compared"));
         let found = Decision {

@@ -26,8 +26,7 @@ pub fn turn(term: u64, after: u64, customers: impl IntoIterator<Item = u64>, fir
             site: SiteId(nth),
             moved_by: real(2 * nth),
             own_value: Some(real(2 * nth + 1)),
-            rest_value: None,
-            records: noise((number, nth)) % 10_000,
+            sums: [10_000, 1_000].map(|most| (noise((number, nth)) % most).into()).into(),
         };
         let decision = Decision {
             value: Some(real(99)),
@@ -342,7 +341,8 @@ fn the_comparison_of_sites_is_stored() {
     let mut commit = turn(5, 0, 0..1, true);
     let Status::Firing(decision) = &mut commit.changes[0].status else { unreachable!() };
     (decision.cut, decision.compares_sites) = (cut(0, 0), true);
-    decision.regions = vec![RegionMover { rest_value: Some(0.5), records: 7, ..RegionMover::default() }];
+    decision.regions = vec![RegionMover { sums: vec![7, -1], ..RegionMover::default() }];
+    decision.other_movers = safezone_protocol::OtherMovers { sites: 9, across: 6 };
     assert_eq!(*record(Stamp::default(), &commit).unpack().unwrap().changes[0].change(), commit.changes[0]);
 }
 

@@ -10,8 +10,15 @@ use super::groups::{customer, turn};
 use super::*;
 use crate::json::{IncidentState, Incidents};
 
-const ALL: IncidentQuery =
-    IncidentQuery { rule: None, state: None, groups: None, before: None, limit: usize::MAX };
+const ALL: IncidentQuery = IncidentQuery {
+    rule: None,
+    state: None,
+    groups: None,
+    during: (0, u64::MAX),
+    waiting_for: None,
+    before: None,
+    limit: usize::MAX,
+};
 
 /// These customers' incidents reach a phase. The first of them opened with the change after the term's `opened`th.
 fn reach(after: u64, customers: Range<u64>, opened: u64, phase: Phase) -> Commit {
@@ -23,6 +30,7 @@ fn reach(after: u64, customers: Range<u64>, opened: u64, phase: Phase) -> Commit
             phase,
             value: Some(0.5),
             is_shadow: false,
+            storm: None,
         };
         (change.incident, change.at_unix_ms) = (Some(incident), 100);
         state.iter_mut().for_each(|state| state.incident = Some(incident));

@@ -27,8 +27,7 @@ fn share_at(sites: &[(u32, u32)]) -> Decision {
         site: SiteId(site),
         moved_by: share(failures, records) - share(failures - own_failures, records - own_records),
         own_value: Some(share(own_failures, own_records)),
-        rest_value: None,
-        records: own_records.into(),
+        sums: vec![own_records.into(), own_failures.into()],
     };
     let mut movers: Vec<_> = (0..).zip(sites).map(mover).filter(|mover| mover.moved_by > 0.0).collect();
     movers.sort_by(|a, b| b.moved_by.total_cmp(&a.moved_by));
@@ -63,18 +62,12 @@ fn a_page_says_what_broke() {
         "where = \"key != 'test'\"\nannotations = { note = '{{ $labels.rule }} is at {{ $value }}' }",
     );
     story.news.stored.fleet = Arc::new(Fleet::of(["oslo", "lima"].map(String::from)));
-    let (moved_by, rest_value, records) = (-0.5, Some(1.0), 60);
+    let (moved_by, sums) = (-0.5, vec![600, 0, 0]);
     let decision = Decision {
         compares_sites: true,
-        movers: vec![Mover { site: SiteId(0), moved_by, own_value: Some(0.125), rest_value, records }],
-        regions: vec![RegionMover {
-            region: "eu".into(),
-            moved_by,
-            own_value: Some(0.2),
-            rest_value,
-            records,
-        }],
-        sums: vec![90, 10, 0],
+        movers: vec![Mover { site: SiteId(0), moved_by, own_value: Some(0.125), sums: sums.clone() }],
+        regions: vec![RegionMover { region: "eu".into(), moved_by, own_value: Some(0.2), sums }],
+        sums: vec![900, 100, 0],
         earlier_sums: Some(vec![40, 50, 10]),
         ..decision(true)
     };
@@ -84,7 +77,7 @@ fn a_page_says_what_broke() {
     assert_eq!(&annotations["note"], "narrow is at 0.25");
     assert_eq!(
         evidence.summary,
-        "narrow is FIRING: entropy(origin) = 0.25, below 0.5 (where key != 'test'). 100 records, in region eu, at oslo"
+        "narrow is FIRING: entropy(origin) = 0.25, below 0.5 (where key != 'test'). 1000 records, in region eu, at oslo"
     );
     assert_eq!((&*evidence.sites[0].name, evidence.sites[0].value), ("oslo", Some(0.125)));
     assert_eq!((&*evidence.regions[0].name, evidence.regions[0].value), ("eu", Some(0.2)));
@@ -131,21 +124,26 @@ fn a_rule_on_successes_counts_the_other_records_as_its_failures() {
     );
 }
 
-/// The evidence of a rule over one test, with sites that have these records and passes.
-fn evidence_of_formula(value: &str, limit: &str, sites: [[i128; 2]; 3]) -> Evidence {
-    let story = story_of(&format!("value = '{value}'\n{limit}"), 3);
+/// The evidence of a rule over sites with these sums. For one test, they are the records and the passes.
+fn evidence_of_formula<const DIMS: usize>(value: &str, limit: &str, sites: [[i128; DIMS]; 3]) -> Evidence {
+    evidence_at(&story_of(&format!("value = '{value}'\n{limit}"), 3), &sites.map(Vec::from))
+}
+
+fn evidence_at(story: &Story, sites: &[Vec<i128>]) -> Evidence {
     let condition = &story.news.stored.rules.set.rules()[0].condition;
-    let sums = [0, 1].map(|nth| sites.iter().map(|site| site[nth]).sum::<i128>());
+    let condition = Condition { min_records: 0, ..condition.clone() };
+    let sums =
+        Vec::from_iter((0..condition.dims()).map(|nth| sites.iter().map(|site| site[nth]).sum::<i128>()));
     let value = condition.estimate(&sums).unwrap();
-    let mover = |(site, own): (_, [i128; 2])| Mover {
+    let rest = |own: &[i128]| Vec::from_iter(sums.iter().zip(own).map(|(all, own)| all - own));
+    let mover = |(site, own): (_, &Vec<i128>)| Mover {
         site: SiteId(site),
-        moved_by: value - condition.estimate(&[sums[0] - own[0], sums[1] - own[1]]).unwrap(),
-        own_value: Condition { min_records: 0, ..condition.clone() }.estimate(&own),
-        rest_value: None,
-        records: own[0].try_into().unwrap(),
+        moved_by: value - condition.estimate(&rest(own)).unwrap(),
+        own_value: condition.estimate(own),
+        sums: own.clone(),
     };
-    let (movers, sums) = ((0..).zip(sites).map(mover).collect(), sums.into());
-    evidence_of(&story, Decision { value: Some(value), sums, movers, compares_sites: true, ..decision(true) })
+    let movers = (0..).zip(sites).map(mover).collect();
+    evidence_of(story, Decision { value: Some(value), sums, movers, compares_sites: true, ..decision(true) })
 }
 
 #[test]
@@ -242,9 +240,8 @@ fn a_page_does_not_say_everywhere_if_its_value_was_further_across_at_the_earlier
 fn a_total_blames_the_site_that_fell_further_than_the_rest_and_not_the_busiest() {
     let story = story_of("value = 'count()'\nbelow = 900", 2);
     let blame = |own: u32, rest: u32| {
-        let (own_value, rest_value) = (Some(own.into()), Some(rest.into()));
-        let movers =
-            vec![Mover { moved_by: f64::from(own) - 800.0, own_value, rest_value, ..Mover::default() }];
+        let (own_value, sums) = (Some(own.into()), vec![own.into()]);
+        let movers = vec![Mover { moved_by: f64::from(own) - 800.0, own_value, sums, ..Mover::default() }];
         let (value, sums, earlier_sums) =
             (Some((own + rest).into()), vec![(own + rest).into()], Some(vec![1000]));
         evidence_of(
@@ -259,8 +256,8 @@ fn a_total_blames_the_site_that_fell_further_than_the_rest_and_not_the_busiest()
 /// The blame for a total of which the first site has `own`. It had 10 of 400 at a cut of a day ago.
 fn blame_after_a_long_calm(sites: usize, own: u32, rest: u32) -> Option<String> {
     let story = story_of("value = 'count()'\nabove = 900", sites);
-    let (own_value, rest_value) = (Some(own.into()), Some(rest.into()));
-    let movers = vec![Mover { moved_by: f64::from(own) - 10.0, own_value, rest_value, ..Mover::default() }];
+    let (own_value, sums) = (Some(own.into()), vec![own.into()]);
+    let movers = vec![Mover { moved_by: f64::from(own) - 10.0, own_value, sums, ..Mover::default() }];
     let (value, sums) = (Some((own + rest).into()), vec![(own + rest).into()]);
     let (earlier_sums, moved_since) = (Some(vec![400]), Some(Tick(0)));
     let mut found =
@@ -301,13 +298,63 @@ fn chance_seldom_gets_a_site_blamed_and_a_site_that_fails_alone_mostly_is() {
     }
 }
 
+/// Each of four sites has requests that take 20 to 180 ms, and of its last 5 minutes' some fail and take ten times as long.
+/// With `--nocapture`, it prints the table in journal/on-call.md.
+#[test]
+fn a_quantile_a_burn_rate_and_a_z_score_seldom_blame_one_of_four_equal_sites_and_do_blame_one_that_fails_alone()
+ {
+    let mut random = TestRng::deterministic_rng(RngAlgorithm::ChaCha);
+    for (value, limit, share) in [
+        ("quantile(status, 0.99, [50, 100, 200, 500, 1000, 2500])", 200.0, 0.04),
+        ("min(mean(status > 199)[1h], mean(status > 199)[5m]) / 0.001", 1.0, 0.04),
+        ("(1 - max(mean(status < 200)[1h], mean(status < 200)[5m])) / 0.001", 1.0, 0.04),
+        ("(mean(status)[5m] - mean(status)[1h] offset 5m) / stddev(status)[1h] offset 5m", 1.0, 0.1),
+        ("(mean(status)[5m] - mean(status)[1h]) / stddev(status)[1h]", 0.5, 0.1),
+    ] {
+        let story = story_of(&format!("value = '{value}'\nabove = {limit:?}"), 4);
+        let rule = &story.news.stored.rules.set.rules()[0];
+        let mut sums_at = |share: f64| {
+            let mut request = |share: f64| {
+                let fails = f64::from(random.next_u32()) < share * f64::from(u32::MAX);
+                i128::from(20 + random.next_u32() % 160) * if fails { 10 } else { 1 }
+            };
+            let recent = Vec::from_iter((0..150).map(|_| request(share)));
+            let past = Vec::from_iter((0..1650).map(|_| request(0.0)));
+            let sum = |(nth, (name, window)): (usize, (&String, &safezone_rules::Window))| {
+                let of = |ms: i128| match name.split('[').next().unwrap() {
+                    _ if value.starts_with("quantile") => {
+                        ([50, 100, 200, 500, 1000, 2500].partition_point(|bound| *bound < ms) == nth).into()
+                    }
+                    "count" => 1,
+                    "sum(status)" => ms,
+                    "sum(status > 199)" => (ms > 199).into(),
+                    "sum(status < 200)" => (ms < 200).into(),
+                    _ => ms * ms,
+                };
+                let recent = recent.iter().filter(|_| window.offset_ticks == 0);
+                recent.chain(past.iter().filter(|_| window.ticks > 6000)).map(|ms| of(*ms)).sum::<i128>()
+            };
+            Vec::from_iter(rule.sum_names.iter().zip(&rule.windows).enumerate().map(sum))
+        };
+        let mut blamed = |shares: [f64; 4], wanted: fn(&str) -> bool| {
+            (0..200)
+                .filter(|_| wanted(&evidence_at(&story, &shares.map(&mut sums_at)).blame.unwrap()))
+                .count()
+        };
+        let by_chance = blamed([share; 4], |blame| blame != "everywhere");
+        let rightly = blamed([4.0 * share, 0.0, 0.0, 0.0], |blame| blame == "at s0");
+        println!("{value}: of 200, {by_chance} blamed by chance, and {rightly} rightly");
+        assert!(by_chance <= 4 && rightly >= 190, "{value}");
+    }
+}
+
 #[test]
 fn a_storm_leads_with_what_its_groups_share_and_names_the_worst() {
     let mut story = story_of(ERRORS, 3);
     for nth in 1..=6 {
         let decision = share_at(&[(100 * nth, 1_000), (0, 1_000)]);
-        let Mover { moved_by, own_value, rest_value, records, .. } = decision.movers[0];
-        let regions = vec![RegionMover { region: "eu".into(), moved_by, own_value, rest_value, records }];
+        let Mover { moved_by, own_value, sums, .. } = decision.movers[0].clone();
+        let regions = vec![RegionMover { region: "eu".into(), moved_by, own_value, sums }];
         let decision = Decision { regions, movers: Vec::new(), ..decision };
         story.store_change(0, key(&format!("c{nth}")), Status::Firing(decision));
     }

@@ -99,9 +99,8 @@ impl LedgerProver {
         let limit = decision.limit.map_or(self.rule.condition.limit, |own| own.limit);
         let condition = &Condition { limit, ..self.rule.condition.clone() };
         let rose = condition.limit.is_across(f64::INFINITY);
-        let comparison = Comparison { condition, total: &decision.sums, value, rose };
-        let found = comparison.movers(&parts, &BTreeMap::new(), scope);
-        (decision.movers, decision.regions, decision.compares_sites) = (found.movers, found.regions, true);
+        let comparison = Comparison { condition, total: &decision.sums.clone(), value, rose };
+        comparison.add_movers(decision, &parts, &BTreeMap::new(), scope);
         Some(parts.len())
     }
 

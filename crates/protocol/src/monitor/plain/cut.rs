@@ -8,7 +8,7 @@ use safezone_zones::Condition;
 use crate::message::Sample;
 use crate::monitor::Scope;
 use crate::monitor::cut::{add_up, holes_in, source_of};
-use crate::monitor::evidence::{Comparison, Explanation, SumsBySite};
+use crate::monitor::evidence::{Comparison, SumsBySite};
 use crate::monitor::prover::Source;
 use crate::{Caveat, Cut, Decision, Gaps, Inputs, LogId, Reason, SiteId, Tick};
 
@@ -120,9 +120,7 @@ impl CompletedCut {
         let rose = value > earlier.and_then(|earlier| earlier.value).unwrap_or(condition.limit.threshold());
         let (comparison, earlier) =
             (Comparison { condition, total: &self.total, value, rose }, earlier.map(Self::sums_by_site));
-        let Explanation { movers, regions } =
-            comparison.movers(&self.sums_by_site(), &earlier.unwrap_or_default(), scope);
-        (decision.movers, decision.regions, decision.compares_sites) = (movers, regions, true);
+        comparison.add_movers(decision, &self.sums_by_site(), &earlier.unwrap_or_default(), scope);
     }
 
     fn sums_by_site(&self) -> SumsBySite<'_> {

@@ -27,7 +27,8 @@ async fn an_open_page_gains_its_top_rows_and_keeps_them_and_nobody_is_notified_a
     fleet.send(0, lines(&records(5000, 1, 10))).await?;
     let first = async || explained(&fleet).await?.pop();
     let (customer, words) = wait_until("the page is explained", PATIENCE, first).await?;
-    assert!(customer == "acme" && words.starts_with(r#"origin="east" status="504": 1 in "#), "{words}");
+    assert!(customer == "acme" && words.starts_with(r#"origin="east" status="504": "#), "{words}");
+    assert!(words.contains(" records, whose value is 1; without them it is "), "{words}");
     assert!(!words.contains("200"), "a healthy row is named: {words}");
 
     let_alertmanager_settle().await;

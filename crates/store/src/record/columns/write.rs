@@ -182,6 +182,7 @@ fn are_decisions_alike(a: &Decision, b: &Decision) -> bool {
         sums: _,
         compares_sites: _,
         movers: _,
+        other_movers: _,
         regions: _,
         moved_since: _,
         earlier_sums: _,
