@@ -9,6 +9,7 @@ mod open_pages;
 mod replicas;
 mod restarts;
 mod rig;
+pub mod services;
 mod tables;
 mod weather;
 mod whole_day;
