@@ -8,14 +8,17 @@ const GIVE_UP_MS = 6000;
 const CHECK_EVERY_MS = 100;
 const RETRY_MS = 3000;
 
-/** Paths are relative, so that a proxy may serve the page under a prefix. */
+/** The page's address, under any prefix that a proxy gives it. It has no password, with which a browser would refuse to call. */
+export const homeUrl = () => new URL(".", location.origin + location.pathname).href.replace(/\/$/, "");
+
 export async function call(path, method = "GET", more = {}) {
   const options = { method, cache: "no-store", signal: AbortSignal.timeout(GIVE_UP_MS), ...more };
-  const response = await fetch(`v1/${path}`, options).catch((error) => {
+  const response = await fetch(`${homeUrl()}/v1/${path}`, options).catch((error) => {
     throw new Error(error.name === "TimeoutError" ? "it does not answer" : "it cannot be reached");
   });
   if (response.ok) return response.json();
   if (response.status === 401) throw new Error("it refuses the token; reload the page to log in again");
+  if ([502, 504].includes(response.status)) throw new Error("the proxy in front of it reaches no coordinator");
   const refusal = await response.json().catch(() => ({}));
   throw new Error(refusal.error ?? `it answers ${response.status}`, { cause: response.status });
 }
@@ -28,7 +31,7 @@ export const post = (path, body, patienceMs) =>
   });
 
 /**
- * Calls `load(previous data)` over and over, afresh whenever `key` changes.
+ * Calls `load(previous data)` over and over, afresh whenever `key` changes. It asks nothing while `key` is null.
  *
  * Gives the last `data`, and a `problem` as soon as that can no longer be taken for the present. An answer's age
  * runs from the question, not from its arrival, and by the wall clock, which goes on while a laptop sleeps.
@@ -37,10 +40,10 @@ export function usePoll(key, everyMs, load = () => call(key)) {
   const [poll, setPoll] = useState({});
   const [, redraw] = useState();
   const { data, askedMs, failure } = poll.key === key ? poll : { askedMs: Date.now() };
-  const isOverdue = () => Math.abs(Date.now() - askedMs) > everyMs + GRACE_MS;
+  const isOverdue = () => key !== null && Math.abs(Date.now() - askedMs) > everyMs + GRACE_MS;
 
   useEffect(() => {
-    let wanted = true;
+    let wanted = key !== null;
     (async () => {
       let last = { key, askedMs: Date.now() };
       setPoll(last);

@@ -2,6 +2,7 @@
 
 import { html, render, useRef } from "./vendor/preact-htm.js";
 import { usePoll } from "./api.js";
+import { Undelivered, useDelivery } from "./delivery.js";
 import { EditsView } from "./edits.js";
 import { SiteView } from "./fleet/site.js";
 import { FleetView } from "./fleet/view.js";
@@ -22,13 +23,14 @@ function App() {
   const route = useRoute(main);
   const { data, problem } = usePoll("rules", 1000);
   const rules = data ? judge(data, !problem) : [];
+  const delivery = useDelivery();
   const missing = sitesIn(rules, "missing_sites").length;
   const mark = (tab) => ((TABS[route.view] ?? "rules") === tab ? "page" : null);
 
   // A hidden tab's timers may stop, so its title never claims that all is well.
   const trouble = problem
     ? "No contact"
-    : headline(rules).trouble || (missing && `${count(missing, "site")} missing`);
+    : (delivery.isBroken && "Pages are not getting through") || headline(rules).trouble || (missing && `${count(missing, "site")} missing`);
   document.title = trouble ? `${trouble} · safezone` : "safezone";
 
   return html`
@@ -48,6 +50,7 @@ function App() {
     </header>
     <main ref=${main} tabindex="-1">
       ${problem && html`<${LostContact} problem=${problem} lastMs=${data?.now_unix_ms} />`}
+      ${!problem && html`<${Undelivered} delivery=${delivery} />`}
       ${!problem && data?.too_far_apart && html`<${TooFarApart} warning=${data.too_far_apart} />`}
       ${data && html`<${View} route=${route} rules=${rules} answer=${data} inContact=${!problem} />`}
     </main>
@@ -67,8 +70,8 @@ function View({ route: { view, name, epoch, group }, rules, answer, inContact })
   if (view !== "rules") return html`<${Overview} ...${known} />`;
   const rule = rules.find((rule) => rule.name === name);
   if (!rule) return html`<p class="empty">No running rule has that name. <a href="#/">See all rules.</a></p>`;
-  // A rule that is redefined starts afresh.
-  const key = `${rule.name} ${answer.version} ${groupQuery(group)}`;
+  // A rule that is redefined starts afresh. Any other edit leaves the page what it holds, which a new leader may lack.
+  const key = `${rule.fingerprint} ${groupQuery(group)}`;
   return html`<${group ? GroupView : RuleView} key=${key} rule=${rule} group=${group} epoch=${epoch} ...${known} />`;
 }
 

@@ -31,8 +31,12 @@ export function useCoverage(rules) {
 export const sitesWatched = ({ sites, sites_with_input: fed }) =>
   `${fed < sites ? `${plain(fed)} of ` : ""}${count(sites, "site")}`;
 
-export const keysWatched = ({ keys }) =>
-  keys && (keys.exact ? count(keys.count, "key") : `${[1 - KEYS_ERROR, 1 + KEYS_ERROR].map((by) => plain(keys.count * by, 2)).join(" to ")} keys`);
+/** A count from before a storm can be less than the groups that fire, and is then left out. */
+export function keysWatched({ keys }, { groups }) {
+  if (keys?.count < (groups?.firing + groups?.partial) * (1 - KEYS_ERROR)) return null;
+  const range = () => [1 - KEYS_ERROR, 1 + KEYS_ERROR].map((by) => plain(keys.count * by, 2)).join(" to ");
+  return keys && `${keys.exact ? plain(keys.count) : range()} ${keys.count === 1 ? "group" : "groups"}`;
+}
 
 /** Whether a SAFE of this rule says less than it seems to. */
 export const lacksInput = (covered) => covered.sites === 0 || covered.sites_without_input > 0;

@@ -12,8 +12,9 @@ const significant = (value, digits) => {
 };
 
 /** With as many digits as it takes to tell the value from the limit. */
-export function number(value, limit = NaN) {
+export function number(value, limit) {
   let digits = 4;
+  limit ??= NaN;
   while (digits < 12 && value !== limit && significant(value, digits) === significant(limit, digits))
     digits += 1;
   return significant(value, digits);
@@ -54,5 +55,8 @@ export function printable(key) {
   const spelled = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
   return key === "" ? "(empty)" : key.replace(/[\p{C}\p{Zl}\p{Zp}]|^\s|\s$|(?<=\s)\s|[^\S ]/gu, spelled);
 }
+
+/** Of two forms of a word, the one that goes with these things. */
+export const agreeing = (things, one, many) => (things.length === 1 ? one : many);
 
 export const percent = (share) => `${(100 * share).toFixed(1)}%`;

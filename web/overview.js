@@ -3,35 +3,40 @@
 import { html } from "./vendor/preact-htm.js";
 import { usePoll } from "./api.js";
 import { InputNotices, keysWatched, lacksInput, sitesWatched, useCoverage } from "./coverage.js";
-import { count, duration, plain } from "./format.js";
+import { FinderBox, Found } from "./finder.js";
+import { isDownToOne } from "./fleet/state.js";
+import { agreeing, count, duration, plain } from "./format.js";
+import { LostSites, useAwaitedSites } from "./incidents/lost.js";
 import { OpenIncidents } from "./incidents/open.js";
-import { Badge, Notice, Search, Shape, SiteNames, Value, matches } from "./parts.js";
+import { Badge, Notice, ShadowMark, Shape, SiteNames, Value, matches, wordOf } from "./parts.js";
 import { dots, line, linear, valueRange } from "./plot.js";
 import { ruleLink, useKept } from "./routes.js";
 import { Formula, summaryOf } from "./rule/definition.js";
 import { evidenceAgeMs, openIncidentOf, pendingSinceMs, sitesIn } from "./rules.js";
 
-/** Fewer rules than this need no filter. */
-const FILTER_FROM = 8;
 const SPARK = { width: 140, height: 34 };
 
 const TROUBLES = {
   FIRING: "firing",
   ACROSS: "firing on incomplete data",
-  OPEN: "still open",
+  OPEN: "unresolved",
   UNKNOWN: "unknown",
   PENDING: "pending",
   UNCERTAIN: "uncertain",
   NEW: "new",
 };
 
+/** A shadow rule pages nobody, so what it finds does not head the page. */
+const isRehearsing = (rule) => rule.shadow && !["SAFE", "CALM"].includes(rule.look);
+
 /** The worst look, and what is wrong in a few words, if anything is. */
 export function headline(rules) {
-  const tally = (look) => rules.filter((rule) => rule.look === look).length;
+  const tally = (look) => rules.filter((rule) => rule.look === look && !isRehearsing(rule)).length;
   const bad = Object.keys(TROUBLES).filter(tally);
-  const trouble = bad.map((look) => `${tally(look)} ${TROUBLES[look]}`).join(", ");
+  const shadows = rules.filter(isRehearsing).length;
+  const trouble = bad.map((look, nth) => `${nth ? tally(look) : count(tally(look), "rule")} ${TROUBLES[look]}`).join(", ");
   const [calm, safe] = [tally("CALM"), tally("SAFE")];
-  return { worst: bad[0] ?? (calm ? "CALM" : "SAFE"), trouble, calm, safe };
+  return { worst: bad[0] ?? (calm ? "CALM" : "SAFE"), trouble, calm, safe, shadows };
 }
 
 export function Overview({ rules, nowMs, inContact }) {
@@ -39,25 +44,28 @@ export function Overview({ rules, nowMs, inContact }) {
   const known = useCoverage(rules);
   const coverage = inContact ? known : null;
   const sparklines = usePoll("sparklines", 3000).data ?? [];
+  const sites = usePoll("sites", 5000).data?.sites ?? [];
+  const lost = useAwaitedSites(rules);
   const pointsOf = (rule) => sparklines.find((sparkline) => sparkline.rule === rule.name)?.points ?? [];
   const shown = rules.filter((rule) =>
-    matches([rule.name, rule.look, rule.expression, ...Object.values(rule.labels)].join(" "), query),
+    matches([rule.name, wordOf(rule.look), rule.expression, ...Object.values(rule.labels)].join(" "), query),
   );
   return html`
     <div class="heading">
       <div role="status">${inContact ? html`<${Headline} rules=${rules} coverage=${coverage} />` : html`<h1>Rules</h1>`}</div>
-      ${rules.length >= FILTER_FROM && html`<${Search} label="Filter rules" text=${query} onText=${setQuery} />`}
+      <${FinderBox} rules=${rules} sites=${sites} text=${query} onText=${setQuery} />
     </div>
-    <${OpenIncidents} rules=${shown} nowMs=${nowMs} />
-    <${SitesAway} missing=${sitesIn(rules, "missing_sites")} excluded=${sitesIn(rules, "excluded_sites")} />
+    ${inContact && query.trim() && html`<${Found} text=${query.trim()} rules=${rules} sites=${sites} nowMs=${nowMs} />`}
+    <${OpenIncidents} rules=${rules} nowMs=${nowMs} />
+    <${SitesAway} lost=${lost} missing=${sitesIn(rules, "missing_sites")} excluded=${sitesIn(rules, "excluded_sites")} />
     ${coverage && html`<${InputNotices} coverage=${coverage} />`}
-    <div class="card rules">
+    ${inContact && html`<${LonePairs} names=${sites.filter(isDownToOne).map((site) => site.name)} />`}
+    <div class="card rules" hidden=${shown.length === 0}>
       <div class="rule labels" aria-hidden="true">
         <span>Status</span><span>Rule</span><span>Lately</span><span>Value</span><span>Fires</span>
         <span>Watches</span><span>Checked</span>
       </div>
       ${shown.map((rule) => html`<${Row} key=${rule.name} rule=${rule} covered=${coverage?.of(rule)} points=${pointsOf(rule)} nowMs=${nowMs} />`)}
-      ${shown.length === 0 && html`<p class="empty">No rule matches.</p>`}
     </div>
   `;
 }
@@ -70,21 +78,23 @@ function blindSpot(coverage) {
 }
 
 function Headline({ rules, coverage }) {
-  const { worst, trouble, calm, safe } = headline(rules);
-  const allSafe = { 1: "The rule is safe", 2: "Both rules are safe" }[safe] ?? `All ${safe} rules are safe`;
+  const { worst, trouble, calm, safe, shadows } = headline(rules);
+  const allSafe = shadows > 0 ? "No rule that pages is firing" : { 1: "The rule is safe", 2: "Both rules are safe" }[safe] ?? `All ${safe} rules are safe`;
   const are = (n, what) => n > 0 && `${count(n, "rule")} ${n === 1 ? "is" : "are"} ${what}. `;
   const doubt = worst === "SAFE" && blindSpot(coverage);
   const look = doubt ? (coverage ? "UNCERTAIN" : "CALM") : worst;
   return html`
     <h1 class=${look}><${Shape} look=${look} />${trouble || doubt || (calm ? "No rule is firing at the sites that can be reached" : allSafe)}</h1>
-    ${(trouble || calm > 0) && html`<p>${are(calm, "UNCERTAIN until the missing sites are back")}${coverage && !blindSpot(coverage) && are(safe, "safe")}</p>`}
+    ${(trouble || calm + shadows > 0) && html`<p>${are(calm, "UNCERTAIN until the missing sites are back")}${shadows > 0 && `${count(shadows, "shadow rule")} ${shadows === 1 ? "is" : "are"} not safe. `}${coverage && !blindSpot(coverage) && are(safe, "safe")}</p>`}
   `;
 }
 
 /** A site that is away is named here once, and not on the row of each rule. */
-const SitesAway = ({ missing, excluded }) => html`
+const SitesAway = ({ lost, missing, excluded }) => html`
+  ${lost.awaited.length > 0 && html`<${LostSites} lost=${lost} missing=${missing} />`}
   ${
     missing.length > 0 &&
+    lost.awaited.length === 0 &&
     html`
     <${Notice} look="UNCERTAIN" title=${html`<${SiteNames} names=${missing} /> ${missing.length === 1 ? "is" : "are"} missing`}>
       <p>The rules that need ${missing.length === 1 ? "it" : "them"} are UNCERTAIN, and are judged on the other sites meanwhile.</p>
@@ -97,6 +107,14 @@ const SitesAway = ({ missing, excluded }) => html`
   }
 `;
 
+const LonePairs = ({ names }) =>
+  names.length > 0 &&
+  html`
+    <${Notice} look="UNCERTAIN" title=${html`<${SiteNames} names=${names} /> ${agreeing(names, "is", "are")} down to one machine`}>
+      <p>Every record still counts, but there is no second copy to take over. Check the other machine of ${agreeing(names, "the", "each")} pair.</p>
+    <//>
+  `;
+
 function Row({ rule, covered, points, nowMs }) {
   const { current } = rule;
   const lacksAValue = current?.reason_code === "out_of_domain";
@@ -106,10 +124,10 @@ function Row({ rule, covered, points, nowMs }) {
       <span class="state">
         <${Badge} look=${rule.look} />
         ${rule.was && html`<small>was ${rule.was.toLowerCase()}</small>`}
-        ${isPartial && rule.look !== "CALM" && html`<small>on incomplete data</small>`}
+        ${isPartial && html`<small>on incomplete data</small>`}
       </span>
       <span class="name">
-        <strong>${rule.name}</strong>
+        <strong>${rule.name}</strong>${rule.shadow && html`<${ShadowMark} />`}
         <${Detail} rule=${rule} nowMs=${nowMs} />
       </span>
       <${Sparkline} points=${points} limit=${rule.limit} />
@@ -118,7 +136,7 @@ function Row({ rule, covered, points, nowMs }) {
       </span>
       <span class="condition">${rule.condition}${rule.for_ms > 0 && html`<small>for ${duration(rule.for_ms)}</small>`}</span>
       <span class="watches ${covered && lacksInput(covered) ? "lacking" : ""}">
-        ${covered && html`${sitesWatched(covered)}<small>${keysWatched(covered)}</small>`}
+        ${covered && html`${sitesWatched(covered)}<small>${keysWatched(covered, rule)}</small>`}
       </span>
       <span class="evidence">${current ? `${duration(evidenceAgeMs(current, nowMs))} ago` : "—"}</span>
     </a>
@@ -134,7 +152,7 @@ function Detail({ rule, nowMs }) {
   }
   if (rule.isGrouped && ["FIRING", "ACROSS", "OPEN", "PENDING"].includes(look)) return html`<small>${what}</small>`;
   if (look === "PENDING") {
-    return html`<small>Across for ${duration(nowMs - pendingSinceMs(current))} · ${what}</small>`;
+    return html`<small>Past the limit for ${duration(nowMs - pendingSinceMs(current))} · ${what}</small>`;
   }
   if (openIncidentOf(current)) {
     return html`<small>Open for ${duration(nowMs - current.incident.started_at_unix_ms)} · ${what}</small>`;
@@ -144,7 +162,7 @@ function Detail({ rule, nowMs }) {
 
 function GroupCount({ counts: { firing, partial, pending, unresolved, out_of_domain } }) {
   const across = firing + partial;
-  if (across === 0 && unresolved > 0) return html`<b>${count(unresolved, "group")}</b><small>page still open</small>`;
+  if (across === 0 && unresolved > 0) return html`<b>${count(unresolved, "group")}</b><small>unresolved</small>`;
   if (across + pending === 0 && out_of_domain > 0) return html`<b>${count(out_of_domain, "group")}</b><small>with no value</small>`;
   if (across + pending === 0) return html`<small>none firing</small>`;
   const note = across ? `firing${pending ? `, ${plain(pending)} pending` : ""}` : "pending";

@@ -1,6 +1,7 @@
 // Pieces that several views use.
 
-import { html } from "./vendor/preact-htm.js";
+import { html, useState } from "./vendor/preact-htm.js";
+import { homeUrl } from "./api.js";
 import { number, plain, printable } from "./format.js";
 import { siteLink } from "./routes.js";
 
@@ -22,11 +23,14 @@ const SHAPES = {
   NOTE: `${RING}M8 7.5V11M8 5v.01`,
 };
 
+/** What on-call reads for a look, where that is not its name. */
+export const wordOf = (look) => ({ ACROSS: "FIRING", OPEN: "UNRESOLVED", CALM: "NOT FIRING" })[look] ?? look;
+
 const MEANINGS = {
-  ACROSS: "Some data is missing, and the rest is across the limit",
-  OPEN: "Its page has not resolved",
+  ACROSS: "Some data is missing, and the rest is past the limit",
+  OPEN: "The failure no longer shows, but data is missing, so its page stays open",
   CALM: "A few sites are missing, and the rest are within the limit",
-  PENDING: "Across the limit, and waiting to see whether that lasts",
+  PENDING: "Past the limit, and waiting to see whether that lasts",
   NEW: "It has just been applied, and has no status yet",
 };
 
@@ -34,7 +38,12 @@ export const Shape = ({ look }) =>
   html`<svg class="shape" viewBox="0 0 16 16" aria-hidden="true"><path d=${SHAPES[look]} /></svg>`;
 
 export const Badge = ({ look, children }) =>
-  html`<span class="badge ${look}" title=${MEANINGS[look]}><${Shape} look=${look} />${children ?? look}</span>`;
+  html`<span class="badge ${look}" title=${MEANINGS[look]}><${Shape} look=${look} />${children ?? wordOf(look)}</span>`;
+
+/** A few words beside a name, such as "silenced". */
+export const Mark = ({ title, children }) => html` <span class="mark" title=${title}>${children}</span>`;
+
+export const ShadowMark = () => html`<${Mark} title="The rule has shadow = true">shadow: pages nobody<//>`;
 
 export const Notice = ({ look, title, role, children }) => html`
   <div class="notice ${look}" role=${role}>
@@ -66,7 +75,7 @@ export const Search = ({ label, text, onText, onEnter = (input) => input.blur() 
 
 /** A command that reaches the coordinator which served this page. */
 export function Command({ words }) {
-  const url = new URL(".", location.origin + location.pathname).href.replace(/\/$/, "").replaceAll("'", "%27");
+  const url = homeUrl().replaceAll("'", "%27");
   return html`
     <code class="command">safezone ${words} --url '${url}'</code>
     ${location.protocol === "https:" && html` <small>with SAFEZONE_CA and SAFEZONE_TOKEN_FILE set</small>`}
@@ -87,11 +96,13 @@ export const GroupName = ({ group, by = Object.keys(group) }) =>
     " · ",
   );
 
-/** The first few of some sites, each a link to its page. */
+/** The first few of some sites, each a link to its page, and the rest at a click. */
 export function SiteNames({ names }) {
-  const links = names.slice(0, NAMED_SITES).map((name) => html`<a href=${siteLink(name)}>${name}</a>`);
+  const [most, setMost] = useState(NAMED_SITES);
+  const links = names.slice(0, most).map((name) => html`<a href=${siteLink(name)}>${name}</a>`);
   const others = names.length - links.length;
-  return html`${joined(links, ", ")}${others > 0 && html` and <a href="#/fleet">${plain(others)} more</a>`}`;
+  const rest = html` and <button class="link" onClick=${() => setMost(Infinity)}>${plain(others)} more</button>`;
+  return html`${joined(links, ", ")}${others > 0 && rest}`;
 }
 
 export const Tags = ({ tags }) =>

@@ -1,6 +1,7 @@
 // What the page may say of a rule or a group. Every view takes that from `judge` or `lookOf`.
 
 import { endOfTickMs, plain } from "./format.js";
+import { wordOf } from "./parts.js";
 
 /** An exact value this recent is shown rather than an estimate. */
 const FRESH_MS = 2000;
@@ -74,7 +75,7 @@ export function judge(answer, inContact) {
     .toSorted((a, b) => LOOKS.indexOf(lookOfRule(a)) - LOOKS.indexOf(lookOfRule(b)))
     .map((rule) => {
       const look = lookOfRule(rule);
-      const was = ["SAFE", "CALM"].includes(look) ? null : look;
+      const was = ["SAFE", "CALM"].includes(look) ? null : wordOf(look);
       const known = inContact && !rule.last_change
         ? { look, reading: reading(rule, answer.now_unix_ms) }
         : { look: "UNKNOWN", current: null, groups: null, reading: null, was };
@@ -95,10 +96,13 @@ function reading({ current, exact, estimate }, nowMs) {
   if (!current || !exact || (isPartial && !current.partial)) return null;
   const atMs = endOfTickMs(exact.tick);
   if (estimate !== null && nowMs - atMs > FRESH_MS) {
-    return { value: estimate, isEstimate: true, kind: isPartial ? "partial estimate" : "estimate" };
+    return { value: estimate, isEstimate: true, kind: isPartial ? "estimate, incomplete" : "estimate" };
   }
-  return { value: exact.value, atMs, kind: isPartial ? "partial" : "exact" };
+  return { value: exact.value, atMs, kind: isPartial ? "incomplete" : "exact" };
 }
+
+/** Whether a change of a value takes it toward a rule's limit. */
+export const isTowardFiring = (rule, change) => (rule.above === null ? change < 0 : change > 0);
 
 /** While a status is UNCERTAIN, it is the wait of its partial finding that can end in a page. */
 export function pendingSinceMs(status) {

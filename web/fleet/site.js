@@ -3,22 +3,24 @@
 import { html } from "../vendor/preact-htm.js";
 import { usePoll } from "../api.js";
 import { Edits } from "../edits.js";
-import { duration, plain } from "../format.js";
+import { count, duration, plain } from "../format.js";
+import { Incidents } from "../incidents/history.js";
 import { Absent, Badge, Card, Command, Fact, GroupName, Notice, Shape, Tags } from "../parts.js";
 import { ruleLink } from "../routes.js";
 import { Changes } from "../rule/history.js";
-import { hasLostInput, hasStopped, isLate, leaveOf, stateOf } from "./state.js";
+import { hasLostInput, hasStopped, isDownToOne, isLate, leaveOf, membersBehind, stateOf } from "./state.js";
 
-export function SiteView({ name, rules, inContact, leaseMs }) {
+export function SiteView({ name, rules, inContact, leaseMs, nowMs }) {
   const { data, problem } = usePoll(`sites/${encodeURIComponent(name)}`, 2000);
   const site = inContact && !problem ? data : null;
+  const held = usePoll(`incidents?${new URLSearchParams({ waiting_for: name, limit: 1 })}`, 2000).data?.total;
   const state = site && stateOf(site);
   const heading = html`
     <div class="heading">
       <div>
         <a class="up" href="#/fleet">Fleet</a>
         <h1>${state && html`<span role="status"><${Badge} look=${state.look}>${state.words.toUpperCase()}<//></span>`}${name}</h1>
-        ${site && html`<p>${site.url}${site.via && `, by way of ${site.via}`}<${Tags} tags=${site.labels} /></p>`}
+        ${site && html`<p>${site.url}${site.via && `, by way of ${site.via}`}${site.members?.filter((it) => it.active).map((it) => `, a pair whose machine ${it.member} is active`)}<${Tags} tags=${site.labels} /></p>`}
       </div>
     </div>
   `;
@@ -31,7 +33,9 @@ export function SiteView({ name, rules, inContact, leaseMs }) {
     html`<a class="chip ${rule.look}" href=${ruleLink(rule.name)}><${Shape} look=${rule.look} />${rule.name}</a>`;
   return html`
     ${heading}
+    ${held > 0 && html`<${Held} pages=${held} />`}
     <${Troubles} site=${site} />
+    ${held > 0 && html`<${Incidents} title="Pages that wait for it" rules=${rules} site=${name} nowMs=${nowMs} />`}
     <${Facts} site=${site} leaseMs=${leaseMs} />
     <div class="columns">
       <${Card} title="Changes of status that name it">
@@ -47,7 +51,21 @@ export function SiteView({ name, rules, inContact, leaseMs }) {
   `;
 }
 
+const Held = ({ pages }) => html`
+  <${Notice} look="OPEN" title="${count(pages, "open page")} ${pages === 1 ? "is" : "are"} waiting for this site">
+    <p>Putting it in maintenance, retiring it or accepting its loss can resolve ${pages === 1 ? "that page" : "them"} although the failure goes on.</p>
+  <//>
+`;
+
 const Troubles = ({ site }) => html`
+  ${
+    isDownToOne(site) &&
+    html`
+    <${Notice} look="UNCERTAIN" title="Its machine ${membersBehind(site).map((it) => it.member).join(" and ")} is down or behind">
+      <p>Every record still counts, but nothing can take over if the other fails. Check that machine's process and its log.</p>
+    <//>
+  `
+  }
   ${
     site.duplicate &&
     html`
@@ -104,10 +122,10 @@ const Troubles = ({ site }) => html`
 function Facts({ site: { present, silent_ms, lag_ms, records, input }, leaseMs }) {
   return html`
     <dl class="card facts">
-      <${Fact} name="Silent for" note="the lease is ${duration(leaseMs)}${lag_ms === null ? "" : `; it lags ${plain(lag_ms)} ms`}">
-        ${silent_ms === null ? "not heard by this leader" : duration(silent_ms)}
+      <${Fact} name="Silent for" note="up to ${duration(leaseMs)} is normal${lag_ms === null ? "" : `; it lags ${plain(lag_ms)} ms`}">
+        ${silent_ms === null ? "not heard yet" : duration(silent_ms)}
       <//>
-      <${Fact} name="Records in its window" note="roughly, when it last sent its sums">${present ? plain(records) : "—"}<//>
+      <${Fact} name="Records in its window" note="roughly, at its last report">${present ? plain(records) : "—"}<//>
       <${Fact} name="Records rejected" note=${input && `${plain(input.rejected)} malformed and ${plain(input.late)} late, since it started`}>
         ${input ? plain(input.rejected + input.late) : "—"}
       <//>

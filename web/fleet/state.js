@@ -29,6 +29,7 @@ export const STATES = [
   },
   { name: "lost", words: "lost input", mark: "?", look: "UNCERTAIN", holds: (site) => site.present && hasLostInput(site) },
   { name: "faulty", words: "input incomplete", mark: "!", look: "UNCERTAIN", holds: (site) => site.present && site.fault },
+  { name: "alone", words: "down to one machine", mark: "1", look: "UNCERTAIN", holds: (site) => isDownToOne(site) },
   {
     name: "excluded",
     words: "away for maintenance",
@@ -60,6 +61,11 @@ export const hasStopped = (site) => site.present && site.input?.state === "stopp
 
 export const isLate = (site) => site.present && site.input?.state === "late";
 
+/** The members of a pair that could not take over now. */
+export const membersBehind = (site) => site.members?.filter((member) => !member.in_sync) ?? [];
+
+export const isDownToOne = (site) => site.present && !site.maintenance && membersBehind(site).length > 0;
+
 export const hasLostInput = (site) => site.fault_code === "lost_input";
 
 const rejected = ({ input }) => (input ? input.rejected + input.late : 0);
@@ -75,6 +81,7 @@ export function remarks(site) {
   return [
     maintenance && leaveOf(maintenance),
     site.fault,
+    ...membersBehind(site).map(({ member }) => site.present && `${member} is down or behind`),
     hasStopped(site) && `no record for ${duration(input.idle_ms)}`,
     input?.rejected > 0 && `${plain(input.rejected)} malformed`,
     input?.late > 0 && `${plain(input.late)} late`,

@@ -13,7 +13,7 @@ export function Traffic({ hasKeys }) {
   return html`
     <${Card} title="Traffic">
       ${data && !problem ? html`<${Comparison} traffic=${data} />` : html`<${Absent} problem=${problem} />`}
-      ${hasKeys && html`<p class="note">Pushing would send sums for every group, so with groups, compare the bytes: <code>safezone backtest --compare</code>.</p>`}
+      ${hasKeys && html`<p class="note">Regular reports would list every group, so with groups, compare the bytes: <code>safezone backtest --compare</code>.</p>`}
     <//>
   `;
 }
@@ -33,15 +33,15 @@ function Comparison({ traffic }) {
     </li>
   `;
   return html`
-    <p class="saving"><b>${Math.round((100 * spent) / push)}%</b> of the messages that pushing would take</p>
+    <p class="saving"><b>${Math.round((100 * spent) / push)}%</b> of the messages that regular reports would take</p>
     <p class="note">Messages per site per second, both ways, over the last ${Math.round(traffic.seconds)} s.</p>
     ${traffic.coordinators_left_out > 0 && html`<p class="note">It is too low, as ${count(traffic.coordinators_left_out, "coordinator")} did not answer.</p>`}
     <ol class="bars">
-      ${row("safezone", spent, "")}${row("Pushing sums", push, "rival")}${row("Shipping records", raw, "rival")}
+      ${row("safezone", spent, "")}${row("Regular reports", push, "rival")}${row("Shipping records", raw, "rival")}
     </ol>
     <p class="note">
       ${plain(traffic.bytes_per_site_s, 3)} bytes per site per second. The other two are worked out, not measured:
-      sums every ${plain(1 / push, 2)} s, or a message for each record in the window.
+      a report every ${plain(1 / push, 2)} s, or a message for each record in the window.
     </p>
   `;
 }

@@ -50,6 +50,7 @@ function Headline({ sites }) {
     tally("late") > 0 && `${tally("late")} with late input`,
     tally("lost") > 0 && `${tally("lost")} with lost input`,
     tally("faulty") > 0 && `${tally("faulty")} with incomplete input`,
+    tally("alone") > 0 && `${tally("alone")} down to one machine`,
   ].filter(Boolean);
   const first = missing ? `${missing} of ${all} missing` : others.length ? all : `${all}, all present`;
   const look = sites.some((site) => site.state.look === "UNCERTAIN") ? "UNCERTAIN" : "SAFE";
@@ -119,7 +120,7 @@ const SiteRow = ({ site }) => html`
   <tr class="${site.state.name} ${site.state.look}">
     <th scope="row"><a href=${siteLink(site.name)}>${site.name}</a> <small>${site.labels.region}</small></th>
     <td>${site.state.words}<small>${remarks(site).join(" · ")}</small></td>
-    <td>${site.silent_ms === null ? "not heard by this leader" : duration(site.silent_ms)}</td>
+    <td>${site.silent_ms === null ? "not heard yet" : duration(site.silent_ms)}</td>
     <td>${site.lag_ms === null ? "—" : `${plain(site.lag_ms)} ms`}</td>
     <td>${site.present ? plain(site.records) : "—"}</td>
   </tr>

@@ -3,6 +3,7 @@
 import { html } from "../vendor/preact-htm.js";
 import { call, useAnswer, usePoll } from "../api.js";
 import { Notice, SiteNames } from "../parts.js";
+import { isTowardFiring } from "../rules.js";
 
 /** Only this many of the sites behind an incident are looked at, the strongest first. */
 const CULPRITS = 3;
@@ -13,7 +14,7 @@ const PAUSE_MS = 2000;
 export function useSilentCulprits(rule, incident, nowMs) {
   const endMs = incident?.ended_at_unix_ms;
   const cut = useAnswer(endMs ? `cuts/${incident.id}` : null);
-  const culprits = (cut.data?.movers ?? []).filter((mover) => mover.moved_by > 0 === (rule.above !== null));
+  const culprits = (cut.data?.movers ?? []).filter((mover) => isTowardFiring(rule, mover.moved_by));
   const names = culprits.slice(0, CULPRITS).map((mover) => mover.site);
   const sites = usePoll(names.join(" "), 2000, () => Promise.all(names.map((name) => call(`sites/${encodeURIComponent(name)}`))));
   const isAwaited = ({ data, problem }) => !data && !problem;

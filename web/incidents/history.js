@@ -1,11 +1,12 @@
 // Incidents, open and ended, newest first and a page at a time.
 
-import { html } from "../vendor/preact-htm.js";
+import { html, useEffect } from "../vendor/preact-htm.js";
 import { useAnswer, usePoll } from "../api.js";
 import { duration, moment, number, plain } from "../format.js";
-import { Absent, Badge, Card, GroupName, Search } from "../parts.js";
+import { Absent, Card, GroupName, Search } from "../parts.js";
 import { ruleLink, useKept, withPrefix } from "../routes.js";
-import { Row, openSince } from "./row.js";
+import { Filters, NO_FILTER, queryOf } from "./filters.js";
+import { Caveats, IncidentMarks, PhaseBadge, Row, hasPageIn, openSince } from "./row.js";
 
 const PAGE = 20;
 
@@ -33,49 +34,63 @@ export const IncidentsView = ({ rules, nowMs }) => html`
   <${Incidents} rules=${rules} nowMs=${nowMs} />
 `;
 
-/** Those of all `rules`, of one `rule`, or of one `group` of it. */
-export function Incidents({ rule, rules = [rule], group, chosen, nowMs }) {
+/** Those of all `rules`, of one `rule`, or of one `group` of it, or those that are held for one `site`. */
+export function Incidents({ title = "History", rule, rules = [rule], group, site, chosen, nowMs }) {
   // `cursors` has those of the pages that led to this one, and last its own.
-  const [{ search, cursors }, keep] = useKept(listPath(rule, group), { search: "", cursors: [] });
-  const { data, problem } = usePoll(listPath(rule, group, { search: search.trim(), cursor: cursors.at(-1), limit: PAGE }), 3000);
-  const tools =
-    (!rule || (rule.isGrouped && !group)) &&
-    html`<${Search} label="Search incidents" text=${search} onText=${(search) => keep({ search, cursors: [] })} />`;
+  const [{ filter, cursors }, keep] = useKept(`kept ${listPath(rule, group)}`, { filter: NO_FILTER, cursors: [] });
+  const pathOf = (cursor) => listPath(rule, group, { ...queryOf(filter), waiting_for: site, cursor, limit: PAGE });
+  const [newest, older] = [usePoll(pathOf(), 3000), usePoll(cursors.length > 0 ? pathOf(cursors.at(-1)) : null, 3000)];
+  // A full page stays as it is while newer incidents come, which in a storm would push it down at every answer.
+  const isFull = newest.data?.incidents.length === PAGE;
+  useEffect(() => {
+    if (isFull && cursors.length === 0) keep({ filter, cursors: [newest.data.incidents[0].id + 1] });
+  });
+  const { data, problem } = cursors.length > 1 || older.data || older.problem ? older : newest;
+  const newer = newest.data?.incidents.filter((incident) => incident.id >= cursors[0]).length;
+  const narrow = (change) => keep({ filter: { ...filter, ...change }, cursors: [] });
+  const isNarrowed = Object.values(queryOf(filter)).some(Boolean);
+  const hasMany = !site && (!rule || (rule.isGrouped && !group));
+  const tools = hasMany && html`<${Search} label="Search incidents" text=${filter.search} onText=${(search) => narrow({ search })} />`;
   const row = (incident) => html`
     <${IncidentRow} key=${incident.id} incident=${incident} rule=${rules.find((it) => it.name === incident.rule)}
       namesRule=${!rule} isChosen=${incident.id === chosen} nowMs=${nowMs} />
   `;
   const list = () => html`
     <ol class="rows incidents">${data.incidents.map(row)}</ol>
-    ${data.total === 0 && html`<p class="empty">No ${search && "such "}incident is on record.</p>`}
-    ${data.total > 0 && html`<${Pages} page=${data} cursors=${cursors} onTurn=${(cursors) => keep({ search, cursors })} />`}
+    ${data.incidents.length === 0 && html`<p class="empty">No ${(isNarrowed || site) && "such "}incident is on record.</p>`}
+    ${data.total > 0 && html`<${Pages} page=${data} cursors=${cursors} onTurn=${(cursors) => keep({ filter, cursors })} />`}
   `;
-  return html`<${Card} title="History" tools=${tools}>${data && !problem ? list() : html`<${Absent} problem=${problem} />`}<//>`;
+  const news = html`
+    <button class="newer" style=${{ visibility: newer > 0 ? "visible" : "hidden" }} onClick=${() => narrow({})}>
+      Show ${newer}${newer === PAGE && "+"} newer
+    </button>
+  `;
+  return html`
+    <${Card} title=${title} tools=${tools}>
+      <div class="tools">${hasMany && html`<${Filters} filter=${filter} onChange=${narrow} nowMs=${nowMs} />`}${cursors.length > 0 && news}</div>
+      ${data && !problem ? list() : html`<${Absent} problem=${problem} />`}
+    <//>
+  `;
 }
 
-/** An incident outlives its rule, and a `by` that has since been changed. It then has no page to lead to. */
 function IncidentRow({ incident, rule, namesRule, isChosen, nowMs }) {
-  const { id, group, value, started_at_unix_ms: startMs, ended_at_unix_ms: endMs } = incident;
-  const names = Object.keys(group);
-  const hasPage = rule?.by.length === names.length && rule.by.every((name) => name in group);
+  const { id, group, value, limit, started_at_unix_ms: startMs, ended_at_unix_ms: endMs } = incident;
+  const [names, hasPage] = [Object.keys(group), hasPageIn(rule, group)];
   const name = names.length > 0 ? html`<${GroupName} group=${group} by=${hasPage ? rule.by : names} />` : incident.rule;
   const context = [namesRule && names.length > 0 && incident.rule, isChosen && "on the chart"];
   return html`
-    <${Row} href=${hasPage ? ruleLink(incident.rule, group, id) : null}
-      badge=${endMs === null ? html`<${OpenBadge} phase=${incident.phase} />` : html`<${Badge} look="NOTE">ENDED<//>`}
-      name=${name} context=${context.filter(Boolean).join(" · ")} value=${value !== null && number(value, rule?.limit)}>
+    <${Row} href=${hasPage ? ruleLink(incident.rule, group, id) : null} badge=${html`<${PhaseBadge} incident=${incident} />`}
+      name=${name} context=${context.filter(Boolean).join(" · ")} marks=${html`<${IncidentMarks} incident=${incident} />`}
+      value=${value !== null && html`<small>began with</small> ${number(value, limit)}<${Caveats} limit=${limit} />`}>
       ${endMs === null ? openSince(incident, nowMs) : `${moment(startMs)} · for ${duration(endMs - startMs)}`}
     <//>
   `;
 }
 
-const OpenBadge = ({ phase }) =>
-  phase === "open" ? html`<${Badge} look="FIRING">ONGOING<//>` : html`<${Badge} look="OPEN" />`;
-
 const Pages = ({ page: { incidents, next, total }, cursors, onTurn }) => html`
   <p class="more pages">
-    <span class="note">${total > incidents.length && `${plain(incidents.length)} of ${plain(total)}. `}Each value is the one that paged.</span>
-    ${cursors.length > 0 && html`<button onClick=${() => onTurn(cursors.slice(0, -1))}>Newer</button>`}
+    <span class="note">${total > incidents.length && `${plain(incidents.length)} of ${plain(total)}`}</span>
+    ${cursors.length > 1 && html`<button onClick=${() => onTurn(cursors.slice(0, -1))}>Newer</button>`}
     ${next !== null && html`<button onClick=${() => onTurn([...cursors, next])}>Older</button>`}
   </p>
 `;

@@ -2,6 +2,7 @@
 
 import { html, useLayoutEffect, useRef, useState } from "../vendor/preact-htm.js";
 import { TICK_MS, clock, endOfTickMs, moment, number, plain } from "../format.js";
+import { wordOf } from "../parts.js";
 import { dots, line, linear, multiples, roundValues, valueRange } from "../plot.js";
 import { lookOf, openIncidentOf } from "../rules.js";
 
@@ -154,12 +155,12 @@ function Bounds({ incident, x, ticks: [from, to] }) {
 
 /** One too narrow for its name is still told apart, by its height. */
 function Stretch({ look, from, to }) {
-  const hasRoom = to - from > (look.length + 2) * CHARACTER_PX;
+  const hasRoom = to - from > (wordOf(look).length + 2) * CHARACTER_PX;
   const height = hasRoom ? STRIP_HEIGHT : STRIP_HEIGHT * NARROW_HEIGHTS[look];
   return html`
     <g class="stretch ${look} ${hasRoom ? "" : "narrow"}">
       <rect x=${from} y=${STRIP_TOP + STRIP_HEIGHT - height} width=${Math.max(to - from - 1, 1)} height=${height} rx="2" />
-      ${hasRoom && html`<text x=${from + 7} y=${STRIP_TOP + 13}>${look}</text>`}
+      ${hasRoom && html`<text x=${from + 7} y=${STRIP_TOP + 13}>${wordOf(look)}</text>`}
     </g>
   `;
 }
@@ -167,8 +168,8 @@ function Stretch({ look, from, to }) {
 const Legend = ({ cursor, limit, has }) => html`
   <div class="legend">
     <span><i class="key exact"></i>exact</span>
-    ${has("partial") && html`<span><i class="key partial"></i>partial: some records are left out</span>`}
+    ${has("partial") && html`<span><i class="key partial"></i>incomplete: some records are left out</span>`}
     ${has("estimate") && html`<span><i class="key estimate"></i>estimate</span>`}
-    <output>${cursor && `${moment(endOfTickMs(cursor.tick))} · ${number(cursor.value, limit)} · ${cursor.kind}`}</output>
+    <output>${cursor && `${moment(endOfTickMs(cursor.tick))} · ${number(cursor.value, limit)} · ${cursor.kind.replace("partial", "incomplete")}`}</output>
   </div>
 `;

@@ -5,16 +5,16 @@ import { useAnswer } from "../api.js";
 import { count, endOfTickMs, moment, number, percent, plain, signed } from "../format.js";
 import { Absent, Card, Command, SiteNames } from "../parts.js";
 import { ruleLink, siteLink } from "../routes.js";
-import { withOwnLimit } from "../rules.js";
+import { isTowardFiring, withOwnLimit } from "../rules.js";
 
-const ONLY_OUTLIERS =
-  "Only sites that differ from the rest in this direction are listed, even if by chance. The others may be across the limit too.";
+const EVERYWHERE = "No site stands out, so look for a cause that they share. Those below are worse than the rest only by a little, or by chance.";
 
-/** The cut of `status`, or of an earlier `epoch` if one was chosen. */
-export function CutCard({ rule, status, epoch }) {
+/** The cut of an `epoch` if one was chosen. Otherwise it is that of an open incident's `failure`, or else that of `status`. */
+export function CutCard({ rule, status, epoch, failure }) {
+  const shown = epoch ?? failure ?? status.epoch;
   const isLatest = epoch === null || epoch === status.epoch;
-  const exists = !isLatest || status.cut_tick !== null;
-  const answer = useAnswer(exists ? `cuts/${epoch ?? status.epoch}` : null);
+  const exists = shown !== status.epoch || status.cut_tick !== null;
+  const answer = useAnswer(exists ? `cuts/${shown}` : null);
   // The epoch comes from the address, and may be any alert's.
   const nameOf = (it) => JSON.stringify([it.rule, it.group]);
   const isForeign = answer.data && nameOf(answer.data) !== nameOf(status);
@@ -31,26 +31,39 @@ export function CutCard({ rule, status, epoch }) {
   `;
 }
 
-function Causes({ cut: { categories, regions, movers, moved_since_tick: since, tick }, rule }) {
+function Causes({ cut, rule }) {
+  const { categories, regions, movers, blame, moved_since_tick: since, tick } = cut;
   // Only to put each site's region beside it, so the rest is shown without waiting.
   const sites = useAnswer(movers.length > 0 ? "sites" : null).data?.sites ?? [];
-  if (categories.length + movers.length === 0)
-    return html`<p class="empty">No site is singled out: either the value is much the same at all of them, or too many groups changed at once to tell. Split the window by site.name to see each.</p>`;
+  if (categories.length + movers.length === 0) return html`<p class="empty">${whyNoSite(cut)}</p>`;
   const site = ({ site: name }) =>
     html`<a href=${siteLink(name)}>${name}</a> <small>${sites.find((it) => it.name === name)?.labels.region}</small>`;
   const span =
     since === null
       ? "“Moved it by” is how much higher or lower the value is because of those records."
-      : `Between the cuts of ${moment(endOfTickMs(since))} and ${moment(endOfTickMs(tick))}.`;
+      : `What changed between ${moment(endOfTickMs(since))} and ${moment(endOfTickMs(tick))}.`;
   return html`
+    ${blame && html`<p class="blame">${blame === "everywhere" ? EVERYWHERE : html`It is worst <b>${blame}</b>.`}</p>`}
     <p class="note">${span}</p>
     <div class="causes">
       ${categories.length > 0 && html`<${Categories} categories=${categories} />`}
       ${regions.length > 0 && html`<${Movers} noun="Region" movers=${regions} name=${(it) => it.region} rule=${rule} />`}
       ${movers.length > 0 && html`<${Movers} noun="Site" movers=${movers} name=${site} rule=${rule} />`}
     </div>
-    ${since === null && movers.length > 0 && html`<p class="note">${ONLY_OUTLIERS}</p>`}
+    ${cut.other_movers > 0 && html`<p class="others">${otherSites(cut)}</p>`}
+    ${since === null && movers.length > 0 && html`<p class="note">Sites that are no worse than the average are not listed, and may be past the limit too.</p>`}
   `;
+}
+
+function whyNoSite({ across, blame }) {
+  if (!across) return "It was within its limit then, so no site is singled out.";
+  if (blame) return "No site stands out: the value is much the same at all of them.";
+  return "The sites were not compared, as too many groups changed at once. Under Why, split by site.name to see each.";
+}
+
+function otherSites({ other_movers: others, other_movers_across: across }) {
+  const failing = across > 0 ? `, and ${plain(across)} of them ${across === 1 ? "is" : "are"} past the limit too` : "";
+  return `${count(others, "more site")} moved it less${failing}. Under Why, split by site.name to see each.`;
 }
 
 const Bar = ({ share, kind }) =>
@@ -74,13 +87,12 @@ function Categories({ categories }) {
 /** A solid bar pushed toward firing. An own value is red if it is across the limit by itself. */
 function Movers({ noun, movers, name, rule }) {
   const largest = Math.max(...movers.map((mover) => Math.abs(mover.moved_by))) || 1;
-  const isTowardFiring = (change) => (rule.above === null ? change < 0 : change > 0);
   const own = (value) =>
-    isTowardFiring(value - rule.limit) ? html`<b class="across">${number(value)}</b>` : number(value);
+    isTowardFiring(rule, value - rule.limit) ? html`<b class="across">${number(value)}</b>` : number(value);
   const row = (mover) => html`
     <li>
       <span>${name(mover)}</span>
-      <${Bar} share=${Math.abs(mover.moved_by) / largest} kind=${isTowardFiring(mover.moved_by) ? "" : "away"} />
+      <${Bar} share=${Math.abs(mover.moved_by) / largest} kind=${isTowardFiring(rule, mover.moved_by) ? "" : "away"} />
       <span>${signed(mover.moved_by)}</span>
       <span>${mover.own_value === null ? "—" : own(mover.own_value)}</span>
     </li>
@@ -93,15 +105,13 @@ function Movers({ noun, movers, name, rule }) {
 
 const Inputs = ({ cut, rule }) => html`
   <dl class="inputs">
-    <dt>${cut.partial ? "Partial cut" : "Cut"}</dt>
+    <dt>Measured</dt>
     <dd>
       ${cut.value !== null && `${number(cut.value, cut.limit ?? rule.limit)} `}at ${moment(endOfTickMs(cut.tick))},${" "}
-      from ${count(cut.sites.length, "site")}
+      from ${count(cut.sites.length, "site")}${cut.partial && ", on incomplete data"}
     </dd>
     ${cut.excluded_sites.length > 0 && html`<dt>Left out</dt><dd><${SiteNames} names=${cut.excluded_sites} />, for maintenance</dd>`}
     ${rule.where && html`<dt>Records</dt><dd>only those where <code>${rule.where}</code></dd>`}
-    <dt>Check it</dt>
-    <dd><${Command} words="audit ${cut.epoch}" /></dd>
   </dl>
   <${Batches} cut=${cut} />
 `;
@@ -118,7 +128,9 @@ function Batches({ cut }) {
   `;
   return html`
     <details class="batches" onToggle=${(event) => setOpen(event.target.open)}>
-      <summary>The batches in this cut</summary>
+      <summary>Details: the records behind this value</summary>
+      <p class="note">The value comes from a <i>cut</i>: these batches of each site's log. This works it out again from those logs:</p>
+      <p><${Command} words="audit ${cut.epoch}" /></p>
       <table class="sites">
         <thead><tr><th>Site</th><th>Log</th><th>Batches</th></tr></thead>
         <tbody>${isOpen && cut.sites.map(row)}</tbody>

@@ -2,13 +2,12 @@
 
 import { html } from "../vendor/preact-htm.js";
 import { duration, plain } from "../format.js";
-import { Fact, Tags } from "../parts.js";
+import { Fact, ShadowMark, Tags } from "../parts.js";
 
-/** An annotation with a template in it is worded for one page, and would make no sense here. */
-const plainAnnotations = (rule) =>
-  Object.fromEntries(Object.entries(rule.annotations).filter(([, text]) => !text.includes("{{")));
+/** A text with a template in it is worded for one page, and would make no sense here. */
+const withoutTemplates = (texts) => Object.fromEntries(Object.entries(texts).filter(([, text]) => text && !text.includes("{{")));
 
-export const summaryOf = (rule) => plainAnnotations(rule).summary;
+export const summaryOf = (rule) => withoutTemplates(rule.annotations).summary;
 
 export function Formula({ rule }) {
   const clause = (word, text) => text && html` ${word} <code>${text}</code>`;
@@ -19,18 +18,19 @@ export function Formula({ rule }) {
 }
 
 export function Definition({ rule }) {
-  const { summary, ...others } = plainAnnotations(rule);
+  const { summary, ...others } = withoutTemplates(rule.annotations);
   return html`
     <p>
       <${Formula} rule=${rule} /> over ${duration(rule.window_ms)}${summary && ` · ${summary}`}
-      <${Tags} tags=${rule.labels} /><${Tags} tags=${others} />
+      ${rule.shadow && html`<${ShadowMark} />`}<${Tags} tags=${withoutTemplates(rule.labels)} /><${Tags} tags=${others} />
     </p>
   `;
 }
 
-export function Fires({ rule: { condition, for_ms, recover_at, keep_firing_for_ms } }) {
+export function Fires({ rule: { condition, for_ms, recover_at, keep_firing_for_ms, min_records } }) {
   const terms = [
     for_ms > 0 ? `for ${duration(for_ms)}` : "at once",
+    min_records > 1 && `needs ${plain(min_records)} records`,
     recover_at !== null && `recovers at ${plain(recover_at, 6)}`,
     keep_firing_for_ms > 0 && `keeps firing for ${duration(keep_firing_for_ms)}`,
   ];

@@ -10,6 +10,8 @@ import { rulePath } from "../rules.js";
 /** As long as the leader may take. */
 const PATIENCE_MS = 25_000;
 const NAMED_PROBLEMS = 5;
+/** The rows of a first answer, and the most that may be asked for. */
+const [FIRST_ROWS, ROWS_MAX] = [10, 1000];
 
 /** @param {string} word */
 const quoted = (word) => (/^[\w.,:=/-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
@@ -26,9 +28,9 @@ export function ExplainCard({ rule, group }) {
   const names = choices.data.names.filter((name) => !(name in (group ?? {})));
   const by = (picked ?? choices.data.explain_by).filter((name) => names.includes(name));
   const toggle = (name) => setPicked(by.includes(name) ? by.filter((it) => it !== name) : [...by, name]);
-  const ask = async (event) => {
+  const ask = async (event, top = FIRST_ROWS) => {
     event.preventDefault();
-    const asking = (latest.current = post(path, { group, by }, PATIENCE_MS));
+    const asking = (latest.current = post(path, { group, by, top }, PATIENCE_MS));
     setState({ isAsking: true });
     const outcome = await asking.then(
       (data) => ({ data }),
@@ -42,16 +44,16 @@ export function ExplainCard({ rule, group }) {
   return html`
     <${Card} title="Why">
       <form class="split" onSubmit=${ask}>
-        <fieldset><legend>Split the window by</legend>${names.map(choice)}</fieldset>
+        <fieldset><legend>Split the records by</legend>${names.map(choice)}</fieldset>
         <button disabled=${by.length === 0 || state.isAsking}>${state.isAsking ? "Asking the sites…" : "Ask the sites"}</button>
       </form>
       ${state.problem && html`<${Absent} problem=${state.problem} />`}
-      ${state.data && html`<${Explanation} answer=${state.data} rule=${rule} />`}
+      ${state.data && html`<${Explanation} answer=${state.data} rule=${rule} onMore=${(event) => ask(event, Math.min(10 * state.data.rows.length, ROWS_MAX))} />`}
     <//>
   `;
 }
 
-function Explanation({ answer, rule }) {
+function Explanation({ answer, rule, onMore }) {
   const { rows, by, tick, missing_sites: missing, excluded_sites: excluded, cut_short_at_tick: first } = answer;
   const value = (it) => (it === null ? "—" : number(it, rule.limit));
   const cell = (values) => (name) =>
@@ -64,8 +66,9 @@ function Explanation({ answer, rule }) {
       <td>${value(without)}</td>
     </tr>
   `;
+  const unlisted = answer.records - rows.reduce((records, it) => records + it.records, 0);
   const problem = ({ site, detail }) => html`<p>${site}: ${detail}.</p>`;
-  const words = ["explain", rule.name, ...Object.entries(answer.group).map((it) => it.join("=")), "--by", by.join(",")];
+  const words = ["explain", rule.name, ...Object.entries(answer.group).map((it) => it.join("=")), "--by", by.join(","), ...(rows.length > FIRST_ROWS ? ["--top", `${rows.length}`] : [])];
   return html`
     ${
       missing.length + answer.problems.length > 0 &&
@@ -81,8 +84,17 @@ function Explanation({ answer, rule }) {
       <tbody>${rows.map(row)}</tbody>
       <tfoot><tr><th scope="row">All</th><td>${plain(answer.records)}</td><td>${value(answer.value)}</td><td></td></tr></tfoot>
     </table>
+    ${
+      unlisted > 0 &&
+      html`
+      <p class="more">
+        <span>There are more rows than these ${plain(rows.length)}, with ${count(unlisted, "record")}.</span>
+        ${rows.length < ROWS_MAX && html`<button onClick=${onMore}>Show more</button>`}
+      </p>
+    `
+    }
     <p class="note">
-      At ${clock(endOfTickMs(tick))}, from ${count(answer.sites, "site")}. The rows that do most to take the value across come first.
+      At ${clock(endOfTickMs(tick))}, from ${count(answer.sites, "site")}. The rows that do most to take the value past its limit come first.
       ${first !== null && ` Only the last ${duration((tick + 1 - first) * TICK_MS)} count, as the logs do not reach over the window.`}
       ${!answer.proved && ` Each row is exact, but ${answer.proved_rows} of them are proved to be the top ones, and no more.`}
       ${excluded.length > 0 && html` Away for maintenance: <${SiteNames} names=${excluded} />.`}

@@ -2,8 +2,10 @@
 
 import { html, useState } from "../vendor/preact-htm.js";
 import { call, usePoll } from "../api.js";
+import { meantGroup } from "../finder.js";
 import { plain } from "../format.js";
 import { GroupRow } from "../incidents/row.js";
+import { useSteady } from "../incidents/steady.js";
 import { Absent, Card, GroupName, Search } from "../parts.js";
 import { groupQuery, ruleLink, useKept, withPrefix } from "../routes.js";
 import { rulePath } from "../rules.js";
@@ -20,20 +22,19 @@ const isSame = (one, other) => Object.keys(one).every((name) => one[name] === ot
 
 export function Groups({ rule, nowMs }) {
   const [{ show, typed }, keep] = useKept(`groups of ${rule.name}`, { show: "all", typed: {} });
+  const [sortings, setSortings] = useState(0);
   const textOf = (name) => (Object.hasOwn(typed, name) ? typed[name] : "");
   const texts = Object.fromEntries(rule.by.map((name) => [name, textOf(name).trim()]));
   const named = Object.values(texts).every(Boolean) && texts;
   const path = `${rulePath(rule.name)}/groups/worst?${groupQuery({ show, ...withPrefix("search", texts) })}`;
-  // The list leaves calm groups out, so one that merely contains the text may not be the one that is meant.
   const open = async () => {
-    const typed = Object.fromEntries(Object.entries(texts).filter(([, text]) => text));
-    const listed = () =>
-      call(`${path}&${groupQuery(withPrefix("group", typed))}&limit=2`).then(
-        ({ groups }) => groups.map((status) => status.group),
-        () => [],
-      );
-    const found = named ? [named] : await listed();
-    if (found.length === 1) location.hash = ruleLink(rule.name, found[0]);
+    const listed = await call(`${path}&limit=2`).then(
+      ({ groups }) => groups.map((status) => status.group),
+      () => [],
+    );
+    const only = listed.length === 1 && listed[0];
+    const found = only && named && !isSame(only, named) ? await meantGroup(rule, named, only) : only || named;
+    if (found) location.hash = ruleLink(rule.name, found);
   };
   const choice = ([value, words]) =>
     html`<button aria-pressed=${`${value === show}`} onClick=${() => keep({ show: value, typed })}>${words}</button>`;
@@ -46,10 +47,10 @@ export function Groups({ rule, nowMs }) {
     <div class="choice" role="group" aria-label="Which groups">${Object.entries(SHOWS).map(choice)}</div>
   `;
   return html`
-    <${Card} title="Groups" tools=${tools}>
+    <${Card} title="By ${rule.by.join(" and ")}" tools=${tools}>
       ${
         rule.current
-          ? html`<${List} key=${path} rule=${rule} path=${path} named=${named} nowMs=${nowMs} />`
+          ? html`<${List} key="${path} ${sortings}" onSort=${() => setSortings(sortings + 1)} rule=${rule} path=${path} named=${named} nowMs=${nowMs} />`
           : html`<${Absent} problem="the rule has no status" />`
       }
     <//>
@@ -57,22 +58,25 @@ export function Groups({ rule, nowMs }) {
 }
 
 /** Only the rows that are shown are asked for, so the answer is as small in a storm as on any other day. */
-function List({ rule, path, named, nowMs }) {
+function List({ rule, path, named, onSort, nowMs }) {
   const [limit, setLimit] = useState(FIRST_ROWS);
   const { data, problem } = usePoll(`${path}&limit=${limit}`, 2000);
+  const groups = useSteady(data?.groups, limit);
   if (!data || problem) return html`<${Absent} problem=${problem} />`;
-  const { groups, total } = data;
+  const { total } = data;
+  const isSorted = groups.every((status, nth) => status === data.groups[nth]);
   const row = (status) =>
     html`<${GroupRow} key=${groupQuery(status.group)} rule=${rule} status=${status} nowMs=${nowMs} />`;
   return html`
     <ol class="rows groups">${groups.map(row)}</ol>
-    ${total === 0 && !named && html`<p class="empty">No such group needs attention. Type a whole name${rule.by.length > 1 && " in each box"} to look up any other.</p>`}
+    ${total === 0 && !named && html`<p class="empty">None of them needs attention. Type a whole name${rule.by.length > 1 && " in each box"} to look up any other.</p>`}
     ${
-      total > groups.length &&
+      (total > groups.length || !isSorted) &&
       html`
       <p class="more">
-        <span class="note">${plain(groups.length)} of ${plain(total)}, the worst value first. Search to narrow them.</span>
-        ${limit < ROWS_MAX && html`<button onClick=${() => setLimit(limit * MORE)}>Show more</button>`}
+        <span class="note">${total > groups.length && `The worst ${plain(groups.length)} of ${plain(total)}. Search to narrow them.`}</span>
+        ${total > groups.length && limit < ROWS_MAX && html`<button onClick=${() => setLimit(limit * MORE)}>Show more</button>`}
+        ${!isSorted && html`<button onClick=${onSort}>Worst first</button>`}
       </p>
     `
     }

@@ -27,7 +27,7 @@ export function Changes({ changes, ruleOf, subject, chosen }) {
           aria-current=${change.epoch === chosen ? "true" : null}>
           <time>${moment(change.changed_at_unix_ms)}</time>
           <${Badge} look=${lookOf(change, rule)} />
-          <span class="what">${name && html`<span class="subject">${name}</span>`}<span>${detail.join(" · ")}</span></span>
+          <span class="what ${change.reason ? "long" : ""}">${name && html`<span class="subject">${name}</span>`}<span>${detail.join(" · ")}</span></span>
         </a>
       </li>
     `;

@@ -2,6 +2,7 @@
 
 import { html } from "../vendor/preact-htm.js";
 import { duration, moment } from "../format.js";
+import { LostSites, sitesToCheck } from "../incidents/lost.js";
 import { Fact, Notice, Shape, SiteNames } from "../parts.js";
 import { evidenceAgeMs, openIncidentOf, pendingSinceMs } from "../rules.js";
 
@@ -12,33 +13,35 @@ const ADVICE = {
     "Stop the process that should not use the name. If you cannot account for it, revoke the site.",
   filling: "Wait. It takes longest at the busiest site.",
   lacks_field: "Wait one window.",
-  short_log: "Wait until the log is as long as the window, plus forget_after if the rule fires for a silent key.",
-  too_many_groups: "Raise the rule's max_groups or max_key_bytes, or keep the stray keys out with where.",
+  short_log: "Wait until the log is as long as the window, plus forget_after if the rule fires for a group that goes silent.",
+  too_many_groups: "Raise the rule's max_groups or max_key_bytes, or keep the stray values out with where.",
   key_too_long: "Raise the rule's max_key_bytes.",
-  store_behind: "See \"The store\" in the runbook. Sites keep their rules and their sums meanwhile.",
+  store_behind: "See \"The store\" in the runbook. Sites keep their rules and go on counting meanwhile.",
   no_sites: "Compare the rule's sites and by with the sites' labels.",
   no_table: "Compare the rule's table with safezone tables list, and apply the table if it is missing.",
   maintenance: "This clears when one of its sites is back.",
   no_keys: "Compare a line of that site's log with the fields that the rule reads.",
-  unknown_past: "Treat it as an incident. It fires once its for is over, and this clears if it is back.",
+  unknown_past: "Treat it as an incident. It fires once its for is over, and this clears if it recovers.",
   late_records: "Look at the backlog of that site's shipper, and at the clock that stamps its records.",
   source_down: "safezone sources list names the sources that lag, and their own logs say why. Retire one that is gone for good with safezone sources retire.",
   input_blocked: "The site's /readyz and its log say why. This clears when it takes a batch again.",
-  lost_input: "Read the site's log for the cause. This clears when the loss has left the window, or forget_after later if the rule fires for a silent key. The site's page has the command that gives it up sooner.",
+  lost_input: "Read the site's log for the cause. This clears when the loss has left the window, or forget_after later if the rule fires for a group that goes silent. The site's page has the command that gives it up sooner.",
   too_few_records: "Check that records are arriving in time, and the rule's filter and fields' names.",
   no_variance: "A shipper may be filling the field with a default, or it needs decimals.",
   out_of_domain: "Mend the formula, as with max(…, 1).",
 };
 
 /** Whatever there is to say beyond the badge. A grouped rule leaves its waits to the list of groups. */
-export function Notices({ status, look, rule, nowMs }) {
+export function Notices({ status, look, rule, lost, nowMs }) {
   const sinceMs = (status.group || !rule.isGrouped) && pendingSinceMs(status);
+  const hasLost = sitesToCheck(lost).length > 0;
   return html`
-    ${status.status === "UNCERTAIN" && html`<${WhyUncertain} status=${status} look=${look} />`}
+    ${hasLost && html`<${LostSites} lost=${lost} missing=${status.missing_sites} />`}
+    ${status.status === "UNCERTAIN" && !(hasLost && status.reason_code === "missing_sites") && html`<${WhyUncertain} status=${status} look=${look} hasLost=${hasLost} />`}
     ${
       sinceMs &&
       html`
-      <${Notice} look="PENDING" title="Across the limit since ${moment(sinceMs)}">
+      <${Notice} look="PENDING" title="Past the limit since ${moment(sinceMs)}">
         <p>It fires once that has lasted ${duration(rule.for_ms)}.</p>
         <${Wait} sinceMs=${sinceMs} rule=${rule} nowMs=${nowMs} />
       <//>
@@ -51,20 +54,17 @@ export function Notices({ status, look, rule, nowMs }) {
   `;
 }
 
-function WhyUncertain({ status, look }) {
+function WhyUncertain({ status, look, hasLost }) {
   const { reason, reason_code, partial, missing_sites } = status;
   const finding = partial?.across
-    ? "The data that is available is across the limit, so on-call is paged just as if it were FIRING. "
-    : partial && "It is not firing on the data that is available. ";
-  const awaited = openIncidentOf(status)?.waiting_for ?? [];
-  const page =
-    awaited.length > 0
-      ? html`The incident stays open until the data of <${SiteNames} names=${awaited} /> is complete and well.`
-      : "An incident is still open.";
+    ? "The data that did arrive is past the limit, so this fires all the same. "
+    : partial && "It is not firing on the data that did arrive. ";
+  const page = look === "OPEN" && !hasLost && "Its page stays open until the data show that the failure is over.";
+  const tone = { ACROSS: "UNCERTAIN", OPEN: "OPEN", CALM: "CALM" }[look] ?? "UNCERTAIN";
   return html`
-    <${Notice} look=${["ACROSS", "OPEN", "CALM"].includes(look) ? look : "UNCERTAIN"} title="Uncertain: ${reason}">
-      <p>${finding}${look === "OPEN" && page}</p>
-      <p>${missing_sites.length > 0 && html`Check <${SiteNames} names=${missing_sites} />. `}${ADVICE[reason_code]}</p>
+    <${Notice} look=${tone} title="${partial ? "Incomplete data" : "Uncertain"}: ${reason}">
+      <p>${finding}${page}</p>
+      <p>${!hasLost && missing_sites.length > 0 && html`Check <${SiteNames} names=${missing_sites} />. `}${ADVICE[reason_code]}</p>
     <//>
   `;
 }
@@ -104,8 +104,6 @@ export function Since({ status, rule, was, changes, lastIncident, nowMs }) {
   `;
 }
 
-export function Evidence({ status, rule, nowMs, leaseMs }) {
-  const how =
-    status && rule.mode === "pushing" ? "sites send their sums" : `the lease is ${duration(leaseMs)}`;
-  return html`<${Fact} name="Age of the evidence" note=${how}>${status ? duration(evidenceAgeMs(status, nowMs)) : "—"}<//>`;
-}
+export const Evidence = ({ status, nowMs, leaseMs }) => html`
+  <${Fact} name="Last checked" note="up to ${duration(leaseMs)} ago is normal">${status ? `${duration(evidenceAgeMs(status, nowMs))} ago` : "—"}<//>
+`;

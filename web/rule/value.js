@@ -2,7 +2,7 @@
 
 import { html } from "../vendor/preact-htm.js";
 import { call, usePoll } from "../api.js";
-import { TICK_MS, count, duration, endOfTickMs, moment, number } from "../format.js";
+import { TICK_MS, count, duration, endOfTickMs, moment, number, plain } from "../format.js";
 import { Fact, Notice, SiteNames } from "../parts.js";
 import { valueAt } from "../rules.js";
 import { RANGES_MS, TrendCard } from "./trend.js";
@@ -28,6 +28,8 @@ export function useGroupValue(path) {
   });
 }
 
+export const hasTooFew = (latest, rule) => latest?.seen && latest.records > 0 && latest.records < rule.min_records;
+
 export function ValueFact({ answer: { data, problem }, rule }) {
   const latest = data?.latest;
   if (!latest) {
@@ -35,7 +37,7 @@ export function ValueFact({ answer: { data, problem }, rule }) {
     return html`<${Fact} name="Value" note=${why}>—<//>`;
   }
   const note = [
-    latest.seen && latest.reason,
+    latest.seen && !hasTooFew(latest, rule) && latest.reason,
     `${count(latest.records, "record")} at ${moment(endOfTickMs(latest.tick))}`,
     latest.partial && "incomplete",
     (!data.fresh || problem) && "no newer value can be had yet",
@@ -52,13 +54,23 @@ export function ValueNotices({ latest, status, rule }) {
   const others = latest.lacking_sites.filter((site) => !status.missing_sites.includes(site));
   const lacking =
     others.length > 0 && html`<p class="note">The value lacks the records of <${SiteNames} names=${others} />.</p>`;
+  if (hasTooFew(latest, rule)) return html`<${TooFew} latest=${latest} rule=${rule} />${lacking}`;
   if (latest.seen) return lacking;
   const who = latest.partial ? "No site that answered" : "No site";
   return html`
-    <${Notice} look="UNCERTAIN" title="${who} has seen this key in the last ${duration(rule.window_ms)}">
+    <${Notice} look="UNCERTAIN" title="${who} has seen this ${rule.by.join(" and ")} in the last ${duration(rule.window_ms)}">
       <p>${latest.partial ? "Its records may all be at the other sites." : "Check the spelling: capitals matter."}${rule.where && html` Only records where <code>${rule.where}</code> count.`}</p>
     <//>
     ${lacking}
+  `;
+}
+
+function TooFew({ latest: { records, failures }, rule }) {
+  const failed = failures === null ? "" : `, and ${failures === records && records > 1 ? "all" : plain(failures)} of them failed`;
+  return html`
+    <${Notice} look="UNCERTAIN" title="It has ${count(records, "record")} in the last ${duration(rule.window_ms)}${failed}">
+      <p>It cannot fire with fewer than ${plain(rule.min_records)}, whatever they show. That is the rule's <code>min_records</code>.</p>
+    <//>
   `;
 }
 

@@ -30,7 +30,7 @@ above = 100
 /// Two sites and their coordinators, each with credentials.
 pub struct Secured {
     pub cluster: Cluster,
-    pki: PathBuf,
+    pub pki: PathBuf,
 }
 
 impl Secured {

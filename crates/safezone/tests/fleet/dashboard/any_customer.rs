@@ -88,7 +88,7 @@ async fn any_of_10000_customers_has_a_true_chart_and_value_and_sites_are_asked_o
     let mut names = traffic.keys()[20..].iter().flat_map(|key| key.values());
     let calm = names.find(|name| active.groups.iter().all(|it| it.group["customer"] != *name)).unwrap();
     browser.open(&format!("{standby}/#/rules/errors")).await;
-    browser.sees(".watches", " keys at 4 sites").await;
+    browser.sees(".watches", " groups at 4 sites").await;
     let keys = api.get::<Coverage>("/v1/coverage").await.unwrap().rules[0].keys.unwrap().count;
     let counted_at = Tick::at(unix_ms());
     browser.sees(".groups", "FIRING").await;
@@ -102,7 +102,7 @@ async fn any_of_10000_customers_has_a_true_chart_and_value_and_sites_are_asked_o
     claims.extend(read_page(&browser, &failing).await);
     browser.open(&format!("{standby}/#/rules/errors?customer=mistyped")).await;
     browser.sees("h1", "NOT SEEN").await;
-    browser.sees(".notice", "No site has seen this key in the last 10 s").await;
+    browser.sees(".notice", "No site has seen this customer in the last 10 s").await;
     assert_eq!(browser.errors().await, Vec::<String>::new());
 
     // Longer than any page goes between two lookups.

@@ -39,7 +39,8 @@ impl Browser {
         let mut args = vec!["--headless", "--no-proxy-server", "--disable-dev-shm-usage"];
         // Chromium's sandbox does not run as root.
         args.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-        let wanted = json!({"goog:chromeOptions": {"args": args}, "goog:loggingPrefs": {"browser": "ALL"}});
+        // A secured fleet has an authority of its own, which on-call's browser has been told to trust.
+        let wanted = json!({"acceptInsecureCerts": true, "goog:chromeOptions": {"args": args}, "goog:loggingPrefs": {"browser": "ALL"}});
         let mut browser = Self { http, session: format!("http://{address}/session") };
         let opened = browser.command("", json!({"capabilities": {"alwaysMatch": wanted}})).await;
         browser.session += &format!("/{}", opened["sessionId"].as_str().unwrap());
@@ -138,9 +139,44 @@ impl Browser {
 
     /// Runs the command that the page offers in a shell.
     pub async fn paste_command(&self) {
-        let pasted = self.text(".command").await.replacen("safezone", crate::harness::BINARY, 1);
+        self.paste_command_in("main").await;
+    }
+
+    pub async fn paste_command_in(&self, selector: &str) {
+        let pasted =
+            self.text(&format!("{selector} .command")).await.replacen("safezone", crate::harness::BINARY, 1);
         let output = Command::new("sh").args(["-c", &pasted]).output().unwrap();
-        assert!(output.status.success(), "{pasted}: {output:?}");
+        assert!(!pasted.is_empty() && output.status.success(), "{pasted}: {output:?}");
+    }
+
+    /// Picks an option of the first list that matches.
+    pub async fn choose(&self, selector: &str, value: &str) {
+        let set = format!("(it.value = {value:?}, it.dispatchEvent(new Event('change')))");
+        self.evaluate(&format!("((it) => {set})(document.querySelector({selector:?}))")).await;
+    }
+
+    /// Waits until exactly so many elements match.
+    pub async fn counts(&self, selector: &str, count: u64) {
+        let has = async || (self.count(selector).await == count).then_some(());
+        if let Err(error) = wait_until(&format!("there are {count} of {selector}"), PATIENCE, has).await {
+            panic!("{error}\n{}", self.text("body").await);
+        }
+    }
+
+    /// Checks that the page fits a laptop and a phone, and has none of the method's words and no template. Saves its pictures.
+    pub async fn reads_well(&self, name: &str) {
+        let words =
+            r"/\b(across|calm|cuts?|partial|lease|sums|keys?|ongoing|epoch|tick)\b|complete and well|\{\{/i";
+        for width in WIDTHS.into_iter().rev() {
+            self.set_width(width).await;
+            let is_laid_out = async || self.fits().await.then_some(());
+            let fits = wait_until(&format!("{name} fits in {width} pixels"), PATIENCE, is_laid_out).await;
+            self.photograph(name).await;
+            fits.unwrap();
+            let found = self.evaluate(&format!("document.body.innerText.match({words})?.[0] ?? null")).await;
+            assert_eq!(found, Value::Null, "{}", self.text("body").await);
+        }
+        assert_eq!(self.errors().await, [""; 0]);
     }
 
     pub async fn back(&self) {

@@ -66,7 +66,7 @@ async fn nothing_says_all_safe_beside_stopped_or_late_input() {
         browser.sees(".facts", "12.00").await;
         browser.open(&format!("{url}/#/")).await;
         browser.sees("h1", "Both rules are safe").await;
-        browser.sees("a.rule .watches", "3 sites\n3 keys").await;
+        browser.sees("a.rule .watches", "3 sites\n3 groups").await;
         assert!(run(&cluster, &["status"]).1.contains("3 sites, 3 keys"));
         assert!(run(&cluster, &["status", "--check"]).0);
     })

@@ -42,15 +42,15 @@ async fn a_groups_page_splits_its_window_names_a_site_that_is_down_and_offers_a_
             [browser.text(".explained tbody td").await, browser.text(".explained b").await],
             [failures, "1.000"]
         );
-        assert!(!browser.text("body").await.contains("has seen this key"));
+        assert!(!browser.text("body").await.contains("has seen this"));
         assert_eq!(
             browser.text(".card:has(.split)").await.contains("No answer from site-2"),
             width == WIDTHS[1]
         );
         browser.photograph("explain").await;
         assert!(browser.fits().await && browser.count("#planted").await == 0);
-        assert!(browser.text(".command").await.contains("explain"));
-        browser.paste_command().await;
+        assert!(browser.text(".card:has(.split) .command").await.contains("explain"));
+        browser.paste_command_in(".card:has(.split)").await;
         assert_eq!(browser.errors().await, [""; 0]);
     }
 }

@@ -152,7 +152,7 @@ async fn a_key_is_shown_as_text_and_leads_to_its_own_page(cluster: &Cluster, bro
 
 async fn a_wait_is_pending(cluster: &Cluster, browser: &Browser) {
     open(cluster, browser, "").await;
-    browser.sees("h1", "1 firing, 2 pending").await;
+    browser.sees("h1", "1 rule firing, 2 pending").await;
     open(cluster, browser, "rules/patient").await;
     browser.sees("h1", "PENDING").await;
     browser.sees(".wait", "of 1 h").await;
@@ -163,9 +163,9 @@ async fn a_wait_is_pending(cluster: &Cluster, browser: &Browser) {
 
 async fn a_partial_finding_is_red_and_first_and_the_rest_look_calm(cluster: &Cluster, browser: &Browser) {
     open(cluster, browser, "").await;
-    browser.sees("h1", "1 firing on incomplete data, 2 pending").await;
+    browser.sees("h1", "1 rule firing on incomplete data, 2 pending").await;
     browser.sees("a.rule", "1,000 groups\nfiring").await;
-    browser.sees("a.rule:last-child", "CALM").await;
+    browser.sees("a.rule:last-child", "NOT FIRING").await;
     assert!(browser.is_red("a.rule .badge").await && !browser.is_red("a.rule:last-child .badge").await);
     browser.sees(".notice", "site-2 is missing").await;
     assert_eq!(browser.text("body").await.matches("site-2").count(), 1);
@@ -180,7 +180,7 @@ async fn a_site_in_maintenance_is_named_and_not_missing(cluster: &Cluster, brows
     browser.sees("h1", "800 sites, 1 away for maintenance").await;
     browser.sees(".sites .excluded", "new disks").await;
     open(cluster, browser, "").await;
-    browser.sees("h1", "1 firing, 2 pending").await;
+    browser.sees("h1", "1 rule firing, 2 pending").await;
     browser.sees("a.rule:last-child", "SAFE").await;
     browser.sees(".aside", "Left out for maintenance: site-2").await;
     browser.click(".aside a").await;

@@ -48,7 +48,8 @@ async fn the_first_screen_leads_to_the_customer_whose_value_is_the_worst_now() {
     post(&cluster, 0, records(WORST, "/api", 35, 0)).await;
     for width in WIDTHS {
         open_afresh(&cluster, &browser, width, "").await;
-        browser.sees(".open li", &format!("FIRING\n{WORST} · /api errors\n0.8000\nsince ")).await;
+        browser.sees(".open li", &format!("FIRING\n{WORST} · /api errors\n0.8000 ")).await;
+        browser.sees(".open li", "limit 0.05\nsince ").await;
         can_be_read(&browser, "first-screen").await;
         browser.click(".open a").await;
         browser.sees("h1", &format!("FIRING\n{WORST}")).await;

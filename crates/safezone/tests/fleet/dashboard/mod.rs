@@ -6,7 +6,10 @@ mod coverage;
 mod explain;
 mod full_size;
 mod incidents;
+mod lost_sites;
+mod on_call;
 mod own_limits;
+mod secured;
 mod storm;
 mod truth;
 
@@ -83,7 +86,7 @@ async fn a_firing_rule_comes_first_and_the_keyboard_leads_to_the_site_that_moved
     browser.sees("a.rule", "calm").await;
     send(&cluster, 1, 970).await;
     browser.sees("a.rule", "FIRING").await;
-    browser.sees("title", "1 firing").await;
+    browser.sees("title", "1 rule firing").await;
 
     browser.tab_to("slow").await;
     browser.press(ENTER).await;
@@ -116,11 +119,11 @@ async fn a_lost_site_is_named_once_and_heads_the_fleet_on_a_phone() {
     assert!(page.contains("UNCERTAIN") && !page.contains("SAFE"), "{page}");
 
     let views = [
-        ("", "a.rule", "CALM"),
+        ("", "a.rule", "NOT FIRING"),
         ("rules/slow", ".notice", "site-2 is missing"),
         ("sites/site-2", "h1", "MISSING"),
         ("fleet", ".sites .missing:first-child", "site-2"),
-        ("fleet", ".bars", "Pushing sums"),
+        ("fleet", ".bars", "Regular reports"),
     ];
     for (view, selector, words) in views {
         browser.open(&format!("{}/#/{view}", cluster.url(COORDINATOR))).await;
@@ -137,7 +140,7 @@ async fn rules_do_not_look_calm_with_most_of_their_sites_missing() {
     let (mut cluster, browser) = watch(three_sites()).await;
     cluster[Node::Site(1)].kill();
     cluster[Node::Site(2)].kill();
-    browser.sees("h1", "2 uncertain").await;
+    browser.sees("h1", "2 rules uncertain").await;
     browser.sees("a.rule", "It lacks 2 of its 3 sites").await;
 }
 

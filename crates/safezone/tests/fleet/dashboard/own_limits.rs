@@ -70,7 +70,7 @@ async fn a_customer_with_no_limit_is_not_green_and_is_said_never_to_fire() {
     let (cluster, browser) = start().await;
     open(&cluster, &browser, "rules/each?customer=no++row").await;
     browser.sees("h1", "NO LIMIT\nno \\u{20}row").await;
-    browser.sees("main", "This key can never fire").await;
+    browser.sees("main", "This can never fire").await;
 }
 
 #[tokio::test]

@@ -35,11 +35,11 @@ pub async fn open(cluster: &Cluster, browser: &Browser, view: &str) {
 }
 
 /// The start that the first screen and each of the pages gives, once they have this badge.
-async fn starts(cluster: &Cluster, browser: &Browser, badge: &str) -> Vec<String> {
+async fn starts(cluster: &Cluster, browser: &Browser, badge: &str, look: &str) -> Vec<String> {
     let (mut starts, row) = (Vec::new(), ".open a[href*=acme]");
     for (view, heading, facts) in [("", row, row), (PAGES[0], "h1", ".facts"), (PAGES[1], "h1", ".facts")] {
         open(cluster, browser, view).await;
-        browser.sees(heading, badge).await;
+        browser.sees(&format!("{heading} {look}"), badge).await;
         browser.sees(facts, "since ").await;
         starts.push(browser.text(facts).await.split_once("since ").unwrap().1[..8].to_owned());
     }
@@ -50,34 +50,42 @@ async fn starts(cluster: &Cluster, browser: &Browser, badge: &str) -> Vec<String
 async fn an_incidents_start_outlasts_another_sites_pause_and_the_leaders_death() {
     let (mut cluster, browser) = start("").await;
     post(&cluster, 1, record(5000)).await;
-    let first = starts(&cluster, &browser, "FIRING").await;
+    let first = starts(&cluster, &browser, "FIRING", ".FIRING").await;
     cluster[Node::Site(2)].pause();
-    assert_eq!(starts(&cluster, &browser, "ACROSS").await, first);
+    assert_eq!(starts(&cluster, &browser, "FIRING", ".ACROSS").await, first);
     cluster[Node::Site(2)].resume();
     cluster.restart(COORDINATOR).await.unwrap();
-    assert_eq!(starts(&cluster, &browser, "FIRING").await, first);
+    assert_eq!(starts(&cluster, &browser, "FIRING", ".FIRING").await, first);
 }
 
 #[tokio::test]
 async fn nothing_looks_calm_while_a_page_waits_for_its_failing_site() {
     let (mut cluster, browser) = start("").await;
     post(&cluster, 1, record(5000)).await;
-    let first = starts(&cluster, &browser, "FIRING").await;
+    let first = starts(&cluster, &browser, "FIRING", ".FIRING").await;
     cluster[Node::Site(1)].kill();
-    assert_eq!(starts(&cluster, &browser, "OPEN").await, first);
+    assert_eq!(starts(&cluster, &browser, "UNRESOLVED", ".OPEN").await, first);
     for view in PAGES {
         open(&cluster, &browser, view).await;
-        browser.sees(".notice.OPEN", "stays open until the data of site-1").await;
-        browser.sees(".history li", "OPEN").await;
+        browser
+            .sees(
+                ".notice.OPEN",
+                "Check site-1\n\nIt was failing, and can no longer be seen. The failure no longer shows",
+            )
+            .await;
+        browser.sees(".movers li", "site-1").await;
+        browser.sees(".history li", "UNRESOLVED").await;
         browser.sees(".card:has(.stretch.OPEN)", "Value").await;
         assert_eq!(browser.count(".CALM").await, 0, "{view}");
     }
     browser.photograph("held").await;
     for (view, selector) in [("", ".open"), ("rules/each", ".groups"), ("sites/site-1", ".history")] {
         open(&cluster, &browser, view).await;
-        browser.sees(selector, "OPEN").await;
+        browser.sees(selector, "UNRESOLVED").await;
         if selector != ".history" {
-            browser.sees(&format!("{selector} a[href*=acme] .value"), "10.00 partial").await;
+            for words in ["10.00 ", "incomplete data"] {
+                browser.sees(&format!("{selector} a[href*=acme] .value"), words).await;
+            }
         }
         assert_eq!(browser.count(".CALM").await, 0, "{view}");
     }
@@ -90,16 +98,16 @@ async fn a_firing_rule_that_a_new_leader_has_yet_to_judge_is_unknown_and_not_new
     let (cluster, browser) = start("").await;
     post(&cluster, 1, record(5000)).await;
     open(&cluster, &browser, "").await;
-    browser.sees("h1", "2 firing").await;
+    browser.sees("h1", "2 rules firing").await;
     let unjudged = "void (window.fetch = ((real) => async (path, options) => {
         const response = await real(path, options);
-        if (path !== 'v1/rules' || !response.ok) return response;
+        if (!path.endsWith('v1/rules') || !response.ok) return response;
         const answer = await response.json();
         const rules = answer.rules.map((it) => ({ ...it, current: null, groups: null, last_change: it.current }));
         return Response.json({ ...answer, rules });
     })(window.fetch))";
     browser.evaluate(unjudged).await;
-    browser.sees("h1", "2 unknown").await;
+    browser.sees("h1", "2 rules unknown").await;
     browser.sees("a.rule", "UNKNOWN\nwas firing").await;
     browser.sees("main", "Those of 2 rules are not known now").await;
 }
