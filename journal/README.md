@@ -83,7 +83,7 @@ Older entries use the names that the code had then:
 | [store](store.md), [under load](coordinator-under-load.md) | Terms, epochs and failover |
 | [a store for groups](store-for-groups.md), [charts](charts.md) | Thousands of changes at once, formats with versions, and a day of history |
 | [election](election.md), [distance](distance.md), [the beat under loss](beat-under-loss.md), [two routes](two-routes.md), [the mirror](mirror.md), [overload](overload.md), [half-open links](half-open-links.md) | Who takes over and when, across regions, and how sites find them |
-| [pages](pages.md), [pages on a bad day](pages-on-a-bad-day.md), [one incident, one page](one-incident-one-page.md), [dashboard](dashboard.md), [credentials](credentials.md) | What on-call sees, and who may connect |
+| [pages](pages.md), [pages on a bad day](pages-on-a-bad-day.md), [one incident, one page](one-incident-one-page.md), [dashboard](dashboard.md), [on call](on-call.md), [credentials](credentials.md) | What on-call sees, and who may connect |
 | [any customer](any-customer.md) | The value of a group that no site has mentioned, and counting keys that the leader does not know |
 | [demo](demo.md) | How its saving is measured, and the settings in which there was none |
 

@@ -11,7 +11,7 @@ Runs were on real processes, on two busy cores.
 | In a storm at start-up, Alertmanager lacked open pages | 3,000 keys fired while Alertmanager started, while it and the coordinator started, and while it started twice | Not reproduced. It listed all after 5.4, 3.8 and 2.1 s, and on-call heard of all. A request holds 500, so a listing in those seconds lacks some |
 | After a rollback, a resolution of a page that never fired | etcd was put back under running coordinators, with the webhook up and down | Reproduced, but only for an incident that began and ended while the webhook was down. The record of deliveries is lost with the store, so the two runs leave the same notes. Sending the firing page too [pages every finished incident again](bugs/restored-store-replays-pages.md) in the commoner one |
 | "Resolved" 900 s after the coordinators are lost | | [Fixed](bugs/alertmanager-resolves-pages-of-lost-coordinators.md) |
-| Stale words in a page | | [Fixed, but for one case](bugs/page-has-stale-words.md) |
+| Stale words in a page | | [Fixed](bugs/page-has-stale-words.md) |
 | New `decimals` on a `by` field | | [Its own file](bugs/new-decimals-of-a-key-page-again.md) |
 | Renaming a site at fault | Three orders of the steps | [Open in two of them](bugs/renamed-site-pages-again.md) |
 

@@ -49,7 +49,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
 - [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
 - [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
-- [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
 - [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
 - [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
@@ -76,6 +75,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 ## Fixed
 
 - [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
+- [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
 - [Under a short lease, keys went on firing](short-lease-keeps-keys-firing.md)
 - [An incident that ends just after a restore resolves up to 2 s late at Alertmanager](adopted-page-is-shown-for-2-s-again.md)
 - [Another team's short window dropped a rule's timeouts](another-teams-short-window-drops-records.md)

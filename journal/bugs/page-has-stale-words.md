@@ -1,6 +1,6 @@
 # A page names a site that is back, and a resolution speaks of a wait
 
-**Partly fixed.** Found by the outside review of ff81bee6.
+**Fixed.** Found by the outside review of ff81bee6.
 
 **How it showed.** A page's `missing_sites` named a site that had returned. A forgotten key's resolution said "not yet for long enough", in a rule with no `for`.
 
@@ -12,5 +12,6 @@
 
 **Cost.** None.
 
-Each was seen once, and the causes are from reading. A group that has no change when one of several missing sites returns still names that site until its next change.
-Two fixes were weighed, and neither was built. Restating every open group whenever a site returns would be a storm of commits at each return. And dropping the name in the pager alone would be untrue, since the page's value is still that of a cut without the site. `a_groups_page_stops_naming_one_of_two_missing_sites_once_that_is_back` is expected to fail.
+Each was seen once, and the causes are from reading. A group had no change when one of several missing sites returned, and so went on naming that site.
+Dropping the name in the pager alone would be untrue, since the page's value is still that of a cut without the site. So the review of open incidents restates those that were told on a cut from before a site's return.
+It restates at most 256 in a round, so a return is no storm of commits. The test is `a_groups_page_stops_naming_one_of_two_missing_sites_once_that_is_back`.
