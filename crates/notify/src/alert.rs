@@ -26,6 +26,8 @@ pub enum Kind {
     SiteMissing,
     /// A site answers, but its sums cannot be relied on.
     SiteFaulty,
+    /// Only one member of a pair is in sync.
+    PairDownToOne,
     /// A site has taken no record for a while.
     InputStopped,
     /// A site is turning records away, as malformed or as late.
@@ -64,6 +66,7 @@ impl Kind {
             Self::Unconfirmed => Some("SafezoneUnconfirmed"),
             Self::SiteMissing => Some("SafezoneSiteMissing"),
             Self::SiteFaulty => Some("SafezoneSiteFaulty"),
+            Self::PairDownToOne => Some("SafezonePairDownToOne"),
             Self::InputStopped => Some("SafezoneInputStopped"),
             Self::RecordsRejected => Some("SafezoneRecordsRejected"),
             Self::SourceLagging => Some("SafezoneSourceLagging"),

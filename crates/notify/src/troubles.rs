@@ -88,6 +88,7 @@ impl Kind {
             Self::Uncertain | Self::Unconfirmed => 0,
             Self::SiteMissing
             | Self::SiteFaulty
+            | Self::PairDownToOne
             | Self::InputStopped
             | Self::RecordsRejected
             | Self::SourceLagging => HEARING_MS,
@@ -234,7 +235,7 @@ impl Inspector {
                 _ if summary.is_none() => Trouble::hidden(alert),
                 // Every site that runs the lost rules is missing, and none is at fault. Tickets that are open stay so.
                 Kind::SiteMissing if stored.lineage.lost.is_some() => Trouble::hidden(alert),
-                Kind::SiteMissing => Trouble::seen(alert, self.site_missing_after_ms),
+                Kind::SiteMissing | Kind::PairDownToOne => Trouble::seen(alert, self.site_missing_after_ms),
                 _ => Trouble::seen(alert, 0),
             });
         }
@@ -278,7 +279,7 @@ impl Inspector {
     /// The troubles of which it cannot be told whether a site still has them.
     fn unseen(&self, view: &SiteView) -> &'static [Kind] {
         if !view.present {
-            &[Kind::SiteFaulty, Kind::InputStopped, Kind::RecordsRejected]
+            &[Kind::SiteFaulty, Kind::PairDownToOne, Kind::InputStopped, Kind::RecordsRejected]
         } else if self.stopped_at.get(&view.site) == Some(&(view.log, view.position)) {
             // A restart can forget for how long the site has been idle, but it has logged no batch since.
             &[Kind::InputStopped]
@@ -294,8 +295,12 @@ impl Inspector {
                 format!("{name} is missing, so the rules that it counts for are UNCERTAIN"),
             )];
         }
-        let Some(input) = view.input else { return Vec::new() };
-        let mut found = Vec::new();
+        let mut found = Vec::from_iter(view.pair.filter(|set| set.standby.is_none()).map(|set| {
+            let (own, other) = (set.active.member, set.active.member.other());
+            let summary = format!("Member {other} of {name} is down or behind, so new records are only on the disk of member {own}");
+            (Kind::PairDownToOne, summary)
+        }));
+        let Some(input) = view.input else { return found };
         let late_before = self.late_while_flowing.entry(view.site).or_insert(input.late);
         if input.idle_ticks.saturating_mul(TICK_MS) < self.input_stopped_after_ms {
             *late_before = input.late;

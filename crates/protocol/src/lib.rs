@@ -27,6 +27,7 @@ mod mirror;
 mod monitor;
 mod outbox;
 mod own_limits;
+pub mod pair;
 mod policy;
 mod progress;
 mod publish;

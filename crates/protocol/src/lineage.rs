@@ -101,6 +101,8 @@ pub struct Lineage {
     /// For the same digests, the tick through which the waits that [keep up](crate::store::AlertState::keeps_up) have gone on.
     /// It is stored only after every state from before it.
     pub waits_through: BTreeMap<u64, Tick>,
+    /// The in-sync set of each site that is a pair, or has been one.
+    pub pairs: std::sync::Arc<BTreeMap<SiteId, crate::pair::InSyncSet>>,
 }
 
 impl Lineage {

@@ -204,6 +204,9 @@ pub struct SiteView {
     pub records_per_s: f64,
     /// How its input was faring at its last report, if this leader has had one.
     pub input: Option<InputHealth>,
+    /// Its in-sync set, if it is a pair.
+    #[serde(default)]
+    pub pair: Option<crate::pair::InSyncSet>,
 }
 
 impl SiteView {
@@ -224,6 +227,7 @@ impl SiteView {
             records: 0,
             records_per_s: 0.0,
             input: None,
+            pair: None,
         }
     }
 

@@ -51,8 +51,8 @@ impl Guess {
     }
 }
 
-/// The state of a site that starts. Certificates are judged by its [`guess`] from now on, since a link is needed to ask for the time.
-pub fn resume(state_file: &Path) -> std::io::Result<State> {
+/// Goes on with the steady clock of the last process. Certificates are judged by its [`guess`] from now on, since a link is needed to ask for the time.
+pub fn resume(state_file: &Path) -> std::io::Result<()> {
     let state = StateFile::open(state_file)?;
     state
         .get()
@@ -65,7 +65,7 @@ pub fn resume(state_file: &Path) -> std::io::Result<State> {
     if state.get().is_of_this_boot() {
         safezone_net::keep_time(guess.read(machine_now()));
     }
-    Ok(state.get().clone())
+    Ok(())
 }
 
 /// Finds the time before anything is stamped or sealed. With nobody to ask, that is a guess.

@@ -5,26 +5,25 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use futures::future::join;
 use prometheus_client::registry::Registry;
 use safezone_ingest::Limits;
 use safezone_net::SecurityArgs;
 use safezone_net::http::Server;
-use safezone_net::link::{Dialer, Hello, Traffic};
+use safezone_net::link::Hello;
 use safezone_protocol::LogId;
 use safezone_protocol::TICK_MS;
 use safezone_rules::RuleSet;
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
-use crate::metrics::Metrics;
+use crate::engine::Setting;
 use crate::state::StateFile;
-use crate::writer::{Retention, STATE_FILE, Writer, own_rules};
-use crate::{clock, files, http, memory, owner, seed, uplink, window};
+use crate::writer::{Retention, STATE_FILE, own_rules};
+use crate::{clock, files, memory, pair, window};
 
 /// The flags of `safezone site`.
 #[derive(Clone, Debug, clap::Args)]
@@ -70,6 +69,9 @@ pub struct SiteArgs {
     pub threads: Option<NonZero<usize>>,
     #[command(flatten)]
     #[expect(missing_docs, reason = "clap would print it as the command's help")]
+    pub pair: pair::PairArgs,
+    #[command(flatten)]
+    #[expect(missing_docs, reason = "clap would print it as the command's help")]
     pub security: SecurityArgs,
 }
 
@@ -83,90 +85,44 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let entered = runtime.enter();
     let shutdown = safezone_net::daemon_shutdown_signal();
-    let mut registry = Registry::default();
-    let traffic = Traffic::register(&mut registry);
 
-    let started = Instant::now();
-    let cannot_open = || format!("cannot open --data {}", args.data.display());
-    files::create_dir(&args.data).with_context(cannot_open)?;
-    let _lock = files::lock(&args.data.join("lock")).with_context(cannot_open)?;
-    let state_file = args.data.join(STATE_FILE);
-    let state = clock::resume(&state_file).with_context(cannot_open)?;
+    files::create_dir(&args.data).with_context(|| args.cannot_open())?;
+    let _lock = files::lock(&args.data.join("lock")).with_context(|| args.cannot_open())?;
+    clock::resume(&args.data.join(STATE_FILE)).with_context(|| args.cannot_open())?;
     let Some(()) = runtime.block_on(args.security.wait_for_clock(&shutdown)) else { return Ok(()) };
-    let (guess, security) = (clock::guess(&state, safezone_net::machine_now()), args.security.load()?);
-    let metrics = Metrics::register(&mut registry);
-    let membership = crate::membership::open(&args.data);
-    let dialers = |url: &str, incarnation, log| -> Vec<Dialer> {
-        let dialer = |address| {
-            Dialer::new(&security, address, args.hello(url, incarnation, log), &traffic).noting(&membership)
-        };
-        args.coordinators.iter().map(dialer).collect()
-    };
-    let rules = args.rules()?;
-    let seeders = if args.own_rules().is_none() { dialers("", None, None) } else { Vec::new() };
-    let (clock, running) = runtime.block_on(join(
-        clock::find_time(guess, dialers("", None, None)),
-        seed::running_rules(&seeders, &rules),
-    ));
-    let is_reseeded = running.is_some();
-    let mut writer = Writer::open(
-        &args.data,
-        running.unwrap_or(rules),
-        args.retention(),
-        metrics,
-        Arc::new(safezone_net::machine_now),
-        clock,
-    )
-    .with_context(cannot_open)?;
-    let shared = Arc::clone(&writer.shared);
-    let has_records = crate::lock(&shared.core).sequencer.position() > 0;
-    // A copy of a directory that has no records is a new site like any other.
-    let log = has_records.then(|| crate::lock(&shared.core).sequencer.window().log());
-    owner::claim(&args.data, &args.name, has_records).with_context(cannot_open)?;
-    if is_reseeded && has_records {
-        writer.replace_seed(shared.rules()).with_context(cannot_open)?;
+    let (security, membership) = (args.security.load()?, crate::membership::open(&args.data));
+    let site =
+        Arc::new(Setting { args: args.clone(), security, membership, runtime: runtime.handle().clone() });
+    match args.pair.member {
+        Some(member) => pair::run(&site, member, threads, &shutdown)?,
+        None => run_alone(&site, threads, shutdown)?,
     }
-    runtime.spawn(seed::follow(seeders, membership.clone(), Arc::clone(&shared)));
-
-    let server = Server::bind(args.listen, &security)?.with_threads(threads);
-    let url = args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
-    anyhow::ensure!(
-        args.hello(&url, Some(u64::MAX), log).fits(),
-        "--name, --advertise-url and --label are too long together"
-    );
-    tracing::info!(
-        site = args.name,
-        url,
-        recovery_ms = u64::try_from(started.elapsed().as_millis()).unwrap_or(u64::MAX),
-        "serving"
-    );
-    let limits = Limits {
-        max_bytes: usize::try_from(args.max_body_size.as_u64()).unwrap_or(usize::MAX),
-        ..Limits::default()
-    };
-    let router =
-        http::router(Arc::clone(&shared), &args.data, &security, registry, limits, membership.clone());
-    let dialers = |incarnation| dialers(&url, Some(incarnation), log);
-
-    let uplink_runtime = Builder::new_current_thread().enable_all().build()?;
-    thread::scope(|scope| {
-        let writer = spawn(scope, "writer", &shutdown, || writer.run())?;
-        spawn(scope, "uplink", &shutdown, || {
-            uplink_runtime.block_on(shutdown.run_until_cancelled(uplink::run(
-                Arc::clone(&shared),
-                &membership,
-                dialers,
-            )));
-        })?;
-        runtime.block_on(server.serve(router, shutdown.clone()));
-        shared.inbox.ask(|requests| requests.stop = true);
-        writer.join().expect("the writer does not panic")
-    })?;
     // An audit or a name lookup that is still running is not worth waiting for.
     drop(entered);
-    uplink_runtime.shutdown_background();
     runtime.shutdown_background();
     Ok(())
+}
+
+fn run_alone(site: &Arc<Setting>, threads: usize, shutdown: CancellationToken) -> anyhow::Result<()> {
+    pair::check_alone(&site.args.data).with_context(|| site.args.cannot_open())?;
+    let opened = site.open(Registry::default(), None)?;
+    let (server, url) = site.bind(threads)?;
+    let engine = opened.start(&url, shutdown.clone())?;
+    site.runtime.block_on(server.serve(engine.router.clone(), shutdown));
+    engine.stop()
+}
+
+impl Setting {
+    /// Binds the port for records, and gives the URL to advertise.
+    pub fn bind(&self, threads: usize) -> anyhow::Result<(Server, String)> {
+        let server = Server::bind(self.args.listen, &self.security)?.with_threads(threads);
+        let url = self.args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
+        anyhow::ensure!(
+            self.args.hello(&url, Some(u64::MAX), Some(LogId(u64::MAX))).fits(),
+            "--name, --advertise-url and --label are too long together"
+        );
+        Ok((server, url))
+    }
 }
 
 /// Nobody else can reach this machine at 0.0.0.0, so its host name stands in for that.
@@ -179,22 +135,19 @@ fn default_url(server: &Server) -> String {
     server.url().replace(&address.to_string(), &format!("{host}:{}", address.port()))
 }
 
-/// Starts a thread without which the site must not go on.
-fn spawn<'scope, T: Send + 'scope>(
-    scope: &'scope thread::Scope<'scope, '_>,
-    name: &str,
-    shutdown: &CancellationToken,
-    work: impl FnOnce() -> T + Send + 'scope,
-) -> std::io::Result<thread::ScopedJoinHandle<'scope, T>> {
-    let stop_the_site = shutdown.clone().drop_guard();
-    thread::Builder::new().name(name.into()).spawn_scoped(scope, move || {
-        let _on_return = stop_the_site;
-        work()
-    })
-}
-
 impl SiteArgs {
-    fn hello(&self, url: &str, incarnation: Option<u64>, log: Option<LogId>) -> Hello {
+    pub(crate) fn cannot_open(&self) -> String {
+        format!("cannot open --data {}", self.data.display())
+    }
+
+    pub(crate) fn limits(&self) -> Limits {
+        Limits {
+            max_bytes: usize::try_from(self.max_body_size.as_u64()).unwrap_or(usize::MAX),
+            ..Limits::default()
+        }
+    }
+
+    pub(crate) fn hello(&self, url: &str, incarnation: Option<u64>, log: Option<LogId>) -> Hello {
         Hello {
             incarnation,
             log,
@@ -204,7 +157,7 @@ impl SiteArgs {
     }
 
     /// Those of `--config`. A mistake there stops only a site that has no rules of its own.
-    fn rules(&self) -> anyhow::Result<RuleSet> {
+    pub(crate) fn rules(&self) -> anyhow::Result<RuleSet> {
         self.configured_rules().or_else(|error| {
             let Some(own) = self.own_rules() else {
                 return Err(error);
@@ -217,7 +170,7 @@ impl SiteArgs {
         })
     }
 
-    fn own_rules(&self) -> Option<RuleSet> {
+    pub(crate) fn own_rules(&self) -> Option<RuleSet> {
         own_rules(&self.data, StateFile::open(&self.data.join(STATE_FILE)).ok()?.get()).ok()?
     }
 
@@ -227,7 +180,7 @@ impl SiteArgs {
         RuleSet::parse(&source).with_context(|| format!("cannot use {path}"))
     }
 
-    fn retention(&self) -> Retention {
+    pub(crate) fn retention(&self) -> Retention {
         Retention {
             audit_ticks: u64::try_from(self.audit_retention.as_millis()).unwrap_or(u64::MAX) / TICK_MS,
             max_log_bytes: self.max_log_size.as_u64(),

@@ -11,7 +11,7 @@ use safezone_rules::RuleSet;
 
 use crate::files;
 
-const FILE: &str = "rules.hashes";
+pub const FILE: &str = "rules.hashes";
 const HASH_BYTES: usize = 32;
 const MAX_HASHES: usize = 1024;
 

@@ -8,7 +8,7 @@
 //! - `uplink` seals each tick and runs the protocol.
 //!
 //! They meet in the [`sequencer`], which holds the [`window`]. Those two have no I/O, and the simulator drives
-//! them too.
+//! them too. An `engine` is all three. A lone site runs one for as long as it lives, and a member of a `pair` while it is active.
 
 #![cfg_attr(fuzzing, allow(missing_docs))]
 
@@ -16,6 +16,7 @@ pub mod audit;
 mod checkpoint;
 mod clock;
 mod daemon;
+mod engine;
 mod excess;
 mod http;
 mod inbox;
@@ -26,7 +27,9 @@ mod log;
 mod membership;
 mod memory;
 mod metrics;
+mod mirror;
 mod owner;
+mod pair;
 mod query;
 mod recovery;
 mod rejections;

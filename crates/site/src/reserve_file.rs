@@ -11,7 +11,7 @@ use safezone_rules::GroupKey;
 use crate::log::frame;
 use crate::window::Reserves;
 
-const FILE: &str = "reserves";
+pub const FILE: &str = "reserves";
 /// In a flood they change with every round.
 const INTERVAL_MS: u64 = 5_000;
 

@@ -13,7 +13,7 @@ use crate::keys::{Key, PackedKeys, Receipt};
 use crate::log::frame;
 use crate::state::State;
 
-const FILE: &str = "shippers";
+pub const FILE: &str = "shippers";
 /// Beyond this many shippers, those whose keys have been forgotten are forgotten too.
 const MAX_SHIPPERS: usize = 1 << 16;
 

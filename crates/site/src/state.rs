@@ -5,14 +5,17 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use safezone_protocol::message::{LaterStarts, Predecessor, Start};
 use safezone_protocol::{Edition, Epoch, FleetId, Gaps, LogId, Term, Tick, Witnessed};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::excess::Excess;
 use crate::files;
 use crate::log::{Place, frame};
+use crate::mirror::Mirror;
 use crate::rejections::Remembered;
 use crate::sequencer::Horizon;
 
@@ -151,17 +154,51 @@ impl State {
 
 /// Two slots that are overwritten in turn. A save needs no free space, so a full disk stops no seal.
 #[derive(Debug)]
-pub struct StateFile {
+pub struct Slots<T> {
     file: File,
     /// How many saves there have been. The newer slot has the higher count.
     saves: u64,
-    state: State,
+    state: T,
+}
+
+/// The file that holds a site's [`State`].
+#[derive(Debug)]
+pub struct StateFile {
+    slots: Slots<State>,
+    mirror: Option<Arc<Mirror>>,
 }
 
 impl StateFile {
     /// Opens the file. Where there is none, or neither slot is intact, makes one with a new log id, which
     /// tells the coordinator that nothing about the old log can be taken for granted.
     pub fn open(path: &Path) -> io::Result<Self> {
+        let slots = Slots::open(path, || State { log: LogId(rand::random()), ..State::default() })?;
+        Ok(Self { slots, mirror: None })
+    }
+
+    /// Has each later save shown to a partner.
+    pub fn mirror_to(&mut self, mirror: Option<Arc<Mirror>>) {
+        mirror.iter().for_each(|mirror| mirror.show_state(self.get()));
+        self.mirror = mirror;
+    }
+
+    /// What was last saved.
+    pub fn get(&self) -> &State {
+        self.slots.get()
+    }
+
+    /// See [`Slots::save`].
+    pub fn save(&mut self, change: impl FnOnce(&mut State)) -> io::Result<()> {
+        let _writing = self.mirror.as_deref().map(Mirror::time_write);
+        self.slots.save(change)?;
+        self.mirror.iter().for_each(|mirror| mirror.show_state(self.slots.get()));
+        Ok(())
+    }
+}
+
+impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
+    /// Opens the file. Where there is none, or neither slot is intact, makes one that holds the `first` value.
+    pub fn open(path: &Path, first: impl FnOnce() -> T) -> io::Result<Self> {
         let mut content = Vec::new();
         let has_bad_sector = match files::read_if_present(path) {
             Err(error) if files::is_unreadable(&error) => {
@@ -175,13 +212,10 @@ impl StateFile {
             }
         };
         let slots = content.chunks(SLOT_BYTES).filter_map(|mut slot| frame::take(&mut slot));
-        let found = slots.filter_map(|json| serde_json::from_slice::<(u64, State)>(json).ok());
+        let found = slots.filter_map(|json| serde_json::from_slice::<(u64, T)>(json).ok());
         let newest = found.max_by_key(|(saves, _)| *saves);
         let is_new = newest.is_none();
-        let (saves, mut state) = newest.unwrap_or_default();
-        if is_new {
-            state.renew_log();
-        }
+        let (saves, state) = newest.unwrap_or_else(|| (0, first()));
         let write_afresh = || files::replace_for_overwriting(path, &slot(saves, &state).repeat(2));
         if is_new || has_bad_sector {
             write_afresh()?;
@@ -194,12 +228,12 @@ impl StateFile {
     }
 
     /// What was last saved.
-    pub fn get(&self) -> &State {
+    pub fn get(&self) -> &T {
         &self.state
     }
 
     /// Makes a change durable, or else leaves [`Self::get`] as it was. A retry writes the whole slot afresh.
-    pub fn save(&mut self, change: impl FnOnce(&mut State)) -> io::Result<()> {
+    pub fn save(&mut self, change: impl FnOnce(&mut T)) -> io::Result<()> {
         let (saves, mut state) = (self.saves + 1, self.state.clone());
         change(&mut state);
         #[cfg(test)]
@@ -213,7 +247,7 @@ impl StateFile {
     }
 }
 
-fn slot(saves: u64, state: &State) -> Vec<u8> {
+fn slot(saves: u64, state: &impl Serialize) -> Vec<u8> {
     let mut slot = Vec::with_capacity(SLOT_BYTES);
     frame::put(&mut slot, |out| {
         serde_json::to_writer(out, &(saves, state)).expect("a vector takes any write")

@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use crate::lock;
 use crate::log::reread;
 use crate::metrics::gauge_value;
+use crate::mirror::Mirror;
 use crate::query::Queries;
 use crate::sequencer::seal_aside;
 use crate::shared::Shared;
@@ -58,6 +59,7 @@ enum Seed {
 struct Uplink {
     shared: Arc<Shared>,
     site: Site,
+    mirror: Option<Arc<Mirror>>,
     /// For each coordinator, the way into its link while that is up.
     outboxes: Vec<Option<mpsc::Sender<FromSite>>>,
     /// The newest rules, which may not be running yet.
@@ -70,7 +72,13 @@ struct Uplink {
 }
 
 /// Runs until it is dropped. `dialers` makes one for each coordinator, in their order, for an incarnation.
-pub async fn run(shared: Arc<Shared>, membership: &Membership, dialers: impl Fn(u64) -> Vec<Dialer>) {
+pub async fn run(
+    shared: Arc<Shared>,
+    mirror: Option<Arc<Mirror>>,
+    membership: &Membership,
+    dialers: impl Fn(u64) -> Vec<Dialer>,
+) {
+    let tenure = mirror.as_ref().map(|mirror| mirror.tenure).unwrap_or_default();
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
@@ -82,7 +90,8 @@ pub async fn run(shared: Arc<Shared>, membership: &Membership, dialers: impl Fn(
             shared: Arc::clone(&shared),
             rules: Arc::clone(&boot.rules),
             seed: if boot.edition.is_none() { Seed::Unchecked } else { Seed::Checked },
-            site: Site::new(boot).with_workers(WORKERS),
+            site: Site::new(boot).with_workers(WORKERS).with_tenure(tenure),
+            mirror: mirror.clone(),
             outboxes: vec![None; links.len()],
             filler: None,
             queries: Queries::new(&shared),
@@ -131,11 +140,12 @@ impl Uplink {
     fn turn(&mut self, event: Option<(CoordinatorId, Event)>) -> Option<Duration> {
         // Seals come first, so that a message is answered from the newest ticks.
         let (now, horizon) = loop {
-            let core = lock(&self.shared.core);
+            let mut core = lock(&self.shared.core);
             if core.boot.is_some() {
                 return None;
             }
             let now = core.now();
+            self.mirror.iter().for_each(|mirror| core.sequencer.handle_promise(mirror.sealable()));
             let wants_groups =
                 |rule: &_, tick| self.site.wants_groups(rule, tick) || self.queries.wants_groups(rule, tick);
             let sealed = match seal_aside(core, |core| &mut core.sequencer, now, wants_groups) {
@@ -154,6 +164,7 @@ impl Uplink {
             self.site.handle_timeout(now);
             self.flush();
         }
+        self.mirror.iter().for_each(|mirror| mirror.set_unheard(self.site.is_unheard()));
         let timeout_in_ms =
             self.site.poll_timeout().map_or(u64::MAX, |due| due.saturating_sub(now.steady_ms));
         Some(Duration::from_millis(horizon.next_seal_in_ms(now).min(timeout_in_ms).max(1)))

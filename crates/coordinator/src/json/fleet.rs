@@ -67,6 +67,22 @@ pub struct Site {
     pub fault_code: Option<ReasonCode>,
     /// How its input was faring at its last report, if this leader has had one.
     pub input: Option<Input>,
+    /// Its two members, if it is a pair.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub members: Vec<PairMember>,
+}
+
+/// One of the two processes of a pair.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PairMember {
+    /// `a` or `b`.
+    pub member: String,
+    /// Whether it is the one that stamps batches and reports.
+    pub active: bool,
+    /// Whether it holds every batch before that is acknowledged.
+    pub in_sync: bool,
+    /// Where its own API is, if it has told the leader.
+    pub url: Option<String>,
 }
 
 /// A site's leave to be away.

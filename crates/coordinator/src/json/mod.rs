@@ -15,8 +15,8 @@ pub use coverage::{
 };
 pub use explain::{ExplainChoices, ExplainRequest, ExplainedRow, Explanation};
 pub use fleet::{
-    AuditPass, FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, RefusedSite, SavedFleet,
-    SavedSite, Site, SiteDetail, Sites,
+    AuditPass, FleetChange, FleetVersion, Input, InputState, Leave, Maintenance, PairMember, RefusedSite,
+    SavedFleet, SavedSite, Site, SiteDetail, Sites,
 };
 pub use query::{
     Cost, Covers, Order, Preview, PreviewRequest, PreviewedRule, QueryAnswer, QueryRequest, QueryRow,

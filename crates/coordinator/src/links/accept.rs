@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 
 use super::allowance::{Allowance, SizeLimit};
-use super::{LinkId, estranged, peers, site};
+use super::{LinkId, estranged, members, peers, site};
 use crate::driver;
 use crate::membership;
 use crate::refused_sites::RefusedSites;
@@ -76,6 +76,7 @@ impl Acceptor {
 
     pub async fn run(mut self, mut listener: Listener) {
         let mut stored = self.store.watch_stored();
+        self.driver.members.follow(&stored.borrow());
         let mut rules = stored.borrow_and_update().rules.set.clone();
         self.size_limit.allow_for(&rules);
         loop {
@@ -87,6 +88,7 @@ impl Acceptor {
                 }
                 Ok(()) = stored.changed() => {
                     let old = std::mem::replace(&mut rules, stored.borrow_and_update().rules.set.clone());
+                    self.driver.members.follow(&stored.borrow());
                     if !Arc::ptr_eq(&old, &rules) {
                         self.size_limit.allow_for(&rules);
                     }
@@ -126,6 +128,10 @@ impl Acceptor {
             });
         }
         let Some(site) = site else { return self.greet_stranger(incoming) };
+        if let Some(member) = incoming.hello.member {
+            tokio::spawn(members::serve(incoming, (site, member), self.driver.clone()));
+            return;
+        }
         self.links_made += 1;
         let allowance =
             self.allowances.entry(site).or_insert_with(|| Allowance::new(self.size_limit.clone()));

@@ -100,7 +100,7 @@ impl Trial {
                 Node::Coordinator(index) => {
                     self.note_fault(FaultKind::CoordinatorLost(index), from_ms..serving_ms)
                 }
-                Node::Etcd(_) => {}
+                Node::Etcd(_) | Node::Partner(_) => {}
             }
         }
         self.injected.push((from_ms, fault));

@@ -86,7 +86,8 @@ impl Launcher {
             peers.iter().enumerate().map(|(i, p)| format!("{}={}", etcd_name(i), p.url)).collect();
         let data = self.dir.join(&name);
         let argv = vec!["etcd".into(), "--pre-vote".into()];
-        let mut entry = Entry { role: Role::Etcd, name, pid: 0, url: client.url.clone(), data, argv };
+        let mut entry =
+            Entry { role: Role::Etcd, name, member: None, pid: 0, url: client.url.clone(), data, argv };
         entry.flag("--name", entry.name.clone());
         entry.flag("--data-dir", entry.data.clone().display());
         entry.flag("--listen-client-urls", client.listen_url());
@@ -104,7 +105,8 @@ impl Launcher {
     fn daemon(&self, role: Role, subcommand: &str, name: &str, http: Endpoint) -> Entry {
         let argv = vec![self.binary.display().to_string(), subcommand.into()];
         let data = self.dir.join(name);
-        let mut entry = Entry { role, name: name.into(), pid: 0, url: http.url, data: data.clone(), argv };
+        let mut entry =
+            Entry { role, name: name.into(), member: None, pid: 0, url: http.url, data: data.clone(), argv };
         entry.flag("--name", name);
         entry.flag("--config", self.config.display());
         entry.flag("--data", data.display());
@@ -114,6 +116,19 @@ impl Launcher {
 }
 
 impl Entry {
+    /// Makes a site one member of a pair, with a data directory of its own.
+    pub fn pair(&mut self, member: &str, listen: SocketAddr, partner: SocketAddr) {
+        let lone = self.data.display().to_string();
+        self.data = format!("{lone}-{member}").into();
+        for argument in self.argv.iter_mut().filter(|argument| **argument == lone) {
+            *argument = self.data.display().to_string();
+        }
+        self.member = Some(member.into());
+        self.flag("--member", member);
+        self.flag("--pair-listen", listen);
+        self.flag("--partner", partner);
+    }
+
     /// Adds a flag and its value to the command line.
     pub fn flag(&mut self, name: &str, value: impl Display) {
         self.argv.extend([name.into(), value.to_string()]);

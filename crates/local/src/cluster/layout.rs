@@ -4,7 +4,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::launch::{Endpoint, Launcher, Peer};
+use super::Node;
+use super::launch::{Endpoint, Launcher, Peer, site_name};
 use super::network::{Network, Party};
 use super::ports::Ports;
 use super::process::Entry;
@@ -94,6 +95,19 @@ impl Layout {
 
     pub fn site(&mut self, region: usize, name: &str) -> anyhow::Result<Entry> {
         Ok(self.launcher.site(name, self.ports.take()?.into(), &self.dialled[region]))
+    }
+
+    /// The members `a` and `b` of a site, whose round trip to the coordinators is given.
+    pub fn pair(&mut self, index: usize, round_trip: Duration) -> anyhow::Result<[(Node, Entry); 2]> {
+        let [a, b] = [(Node::Site(index), self.ports.take()?), (Node::Partner(index), self.ports.take()?)];
+        let mut member = |name, (node, listen): (Node, SocketAddr), (other, address): (Node, SocketAddr)| {
+            let links = self.links_from(Party::Member(node), round_trip)?;
+            let mut entry = self.launcher.site(&site_name(index), self.ports.take()?.into(), &links);
+            let ends = (Party::Member(node), Party::Member(other));
+            entry.pair(name, listen, self.route(ends, address, Duration::ZERO)?);
+            anyhow::Ok((node, entry))
+        };
+        Ok([member("a", a, b)?, member("b", b, a)?])
     }
 
     pub fn free_address(&mut self) -> anyhow::Result<SocketAddr> {

@@ -47,6 +47,8 @@ pub enum Node {
     Etcd(usize),
     /// `coordinator-N`.
     Coordinator(usize),
+    /// The member `b` of `site-N`, if that is a pair.
+    Partner(usize),
     /// `site-N`.
     Site(usize),
 }
@@ -112,7 +114,19 @@ impl Cluster {
             entry.argv.extend_from_slice(&self.spec.coordinator_flags);
             self.insert(Node::Coordinator(index), entry);
         }
-        (0..self.spec.sites).try_for_each(|index| self.add_site(&launch::site_name(index)).map(drop))
+        (0..self.spec.sites).try_for_each(|index| match self.spec.pairs {
+            true => self.add_pair(index),
+            false => self.add_site(&launch::site_name(index)).map(drop),
+        })
+    }
+
+    fn add_pair(&mut self, index: usize) -> anyhow::Result<()> {
+        let round_trip = self.spec.round_trips.get(self.spec.region_of(index)).copied().unwrap_or_default();
+        for (node, mut entry) in self.layout.pair(index, round_trip)? {
+            entry.argv.extend_from_slice(&self.spec.site_flags);
+            self.insert(node, entry);
+        }
+        Ok(())
     }
 
     fn insert(&mut self, node: Node, entry: Entry) {
@@ -143,7 +157,11 @@ impl Cluster {
                 self.answering(node).await?;
             }
         }
-        self.ready().await
+        self.ready().await?;
+        for index in (0..self.spec.sites).filter(|_| self.spec.pairs) {
+            self.in_sync(index).await?;
+        }
+        Ok(())
     }
 
     /// Kills the node if it runs, and starts it with the same addresses and data.
@@ -182,7 +200,11 @@ impl Cluster {
 
     /// Writes `cluster.json`, all at once, and gives its path.
     pub fn write_manifest(&self) -> anyhow::Result<PathBuf> {
-        let processes = self.processes.values().map(|process| process.entry.clone()).collect();
+        let mut nodes = Vec::from_iter(self.processes.keys().copied());
+        nodes.sort_by_key(
+            |node| if let Node::Partner(index) = *node { (Node::Site(index), 1) } else { (*node, 0) },
+        );
+        let processes = nodes.into_iter().map(|node| self[node].entry.clone()).collect();
         let (path, partial) = (self.dir().join(MANIFEST), self.dir().join(".cluster.json"));
         fs::write(&partial, serde_json::to_vec_pretty(&Manifest { processes })?)
             .and_then(|()| fs::rename(&partial, &path))

@@ -30,6 +30,8 @@ pub enum Party {
     Coordinator(usize),
     /// A member of etcd, as coordinators see it.
     Etcd(usize),
+    /// One member of a pair. It has wires of its own, to its partner and to each coordinator.
+    Member(super::Node),
 }
 
 /// The wires of a cluster. They have threads of their own, so that a busy test adds no delay.

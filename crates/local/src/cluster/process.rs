@@ -70,6 +70,9 @@ pub struct Entry {
     pub role: Role,
     /// Unique in its cluster.
     pub name: String,
+    /// Which of its site's two processes it is, if that is a pair. Both have the site's name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<String>,
     /// The process that was last started for it.
     pub pid: u32,
     /// Where it serves HTTP, without a final slash.
@@ -125,6 +128,11 @@ impl Process {
             let _ = child.kill();
             let _ = child.wait();
         }
+    }
+
+    /// `kill -9`, without waiting.
+    pub fn crash(&self) {
+        self.signal(Signal::KILL);
     }
 
     /// Freezes it. Its kernel goes on accepting connections and bytes.

@@ -52,7 +52,7 @@ impl Cluster {
     pub async fn answering(&mut self, node: Node) -> anyhow::Result<()> {
         let path = match node {
             Node::Etcd(_) => "/health",
-            Node::Coordinator(_) | Node::Site(_) => "/healthz",
+            Node::Coordinator(_) | Node::Partner(_) | Node::Site(_) => "/healthz",
         };
         let what = format!("{} answers; see {}", self[node].entry.name, self[node].log.display());
         wait_until(&what, START_PATIENCE, async || match self.still_runs(node) {
@@ -79,6 +79,21 @@ impl Cluster {
             .await??;
         }
         Ok(())
+    }
+
+    /// Waits until both members of a pair are in sync and know it, and gives the active one and the standby.
+    pub async fn in_sync(&self, site: usize) -> anyhow::Result<[Node; 2]> {
+        let (name, members) = (launch::site_name(site), [Node::Site(site), Node::Partner(site)]);
+        let what = format!("both members of {name} are in sync; see {}", self[members[0]].log.display());
+        wait_until(&what, START_PATIENCE, async || {
+            let leader = Node::Coordinator(self.leader().await.ok()?);
+            let described = self.get(leader, &format!("/v1/sites/{name}")).await?;
+            for (node, nth) in members.into_iter().zip(0..) {
+                self.ask(node, "/readyz").await.filter(|_| described["members"][nth]["in_sync"] == true)?;
+            }
+            Some(if described["members"][0]["active"] == true { members } else { [members[1], members[0]] })
+        })
+        .await
     }
 
     async fn is_whole(&self, coordinator: Node) -> Option<bool> {

@@ -14,6 +14,8 @@ pub struct Spec {
     pub dir: Option<PathBuf>,
     /// How many sites there are.
     pub sites: usize,
+    /// Whether each is a pair. [`Node::Site`](super::Node::Site) is then its member `a`, and `Node::Partner` its `b`.
+    pub pairs: bool,
     /// How many coordinators there are. More than one come with three members of etcd.
     pub coordinators: usize,
     /// Each region's round trip to the coordinators. With any, connections pass
@@ -38,6 +40,7 @@ impl Spec {
             config: config.into(),
             dir: None,
             sites,
+            pairs: false,
             coordinators: 1,
             round_trips: Vec::new(),
             coordinator_round_trip: Duration::ZERO,

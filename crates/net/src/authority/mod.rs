@@ -140,7 +140,7 @@ impl Authority {
             hosts.iter().try_for_each(|host| check_host(host))?;
             let known = self.holders().get(name);
             ensure!(
-                known.is_none_or(|it| it.kind == kind && it.hosts == hosts),
+                known.is_none_or(|it| it.kind == kind && it.hosts.starts_with(&hosts)),
                 "{name} has credentials already, of another kind or for other hosts; revoke them first"
             );
             // One with no date was cut short before its files were written.
@@ -155,6 +155,19 @@ impl Authority {
         let names = Vec::from_iter(new.keys().cloned());
         self.register.holders.extend(new);
         self.renew(&names, days).map(|()| names)
+    }
+
+    /// Has these nodes' next certificates name more hosts. `{name}` stands for a node's name.
+    pub fn add_hosts(&mut self, names: &[String], hosts: &[String]) -> anyhow::Result<()> {
+        for (name, holder) in self.register.holders.iter_mut().filter(|(name, _)| names.contains(name)) {
+            for host in hosts.iter().map(|host| host.replace("{name}", name)) {
+                check_host(&host)?;
+                if !holder.hosts.contains(&host) {
+                    holder.hosts.push(host);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Gives nodes new keys and certificates, and brings their lists of tokens up to date.

@@ -61,6 +61,11 @@ impl ApiError {
     }
 }
 
+/// Whether a response stands for [no answer](ApiError::withheld).
+pub fn is_withheld(response: &Response) -> bool {
+    response.extensions().get::<Withheld>().is_some()
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let passing = matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);

@@ -9,8 +9,8 @@ mod server;
 mod unread;
 
 pub use dry_run::refuse_dry_run;
-pub use error::ApiError;
 pub(crate) use error::ErrorBody;
+pub use error::{ApiError, is_withheld};
 pub use operations::{fixed_json, operations};
 pub use server::Server;
 pub use unread::{Holds, Kept, Unread};

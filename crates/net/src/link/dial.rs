@@ -11,7 +11,8 @@ use tokio::time::{sleep, timeout};
 
 use super::frame::Frames;
 use super::greeting::{MAX_GREETING_BYTES, NO_MEMBER, RULES, read_answer};
-use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
+use super::{Channel, GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
+use crate::security::Secured;
 use crate::{Security, socket};
 
 /// Jittered, so that a fleet that lost a coordinator at one instant does not come back at one instant.
@@ -153,6 +154,34 @@ impl Dialer {
     pub async fn try_connect<Out: Message, In: Message>(&self) -> Result<Link<Out, In>, LinkError> {
         let tcp = self.dial().await?;
         timeout(GREETING_TIMEOUT, self.greet(tcp)).await?
+    }
+
+    /// Dials once, for a member of a pair. `max_bytes` bounds each message that the coordinator sends.
+    pub async fn open<Out, In>(&self, max_bytes: usize) -> Result<Channel<Out, In>, LinkError> {
+        let secured = async { Ok(self.security.connect_link(self.dial().await?).await?) };
+        self.open_on(secured, max_bytes).await
+    }
+
+    /// The same where the other end is its partner, and must show a certificate of their site.
+    pub async fn open_to_partner<Out, In>(&self, max_bytes: usize) -> Result<Channel<Out, In>, LinkError> {
+        let secured =
+            async { Ok(self.security.connect_partner(self.dial().await?, &self.hello.name).await?) };
+        self.open_on(secured, max_bytes).await
+    }
+
+    async fn open_on<Out, In>(
+        &self,
+        secured: impl Future<Output = Result<Secured, LinkError>>,
+        max_bytes: usize,
+    ) -> Result<Channel<Out, In>, LinkError> {
+        let open = async {
+            let (stream, certified) = secured.await?;
+            let mut frames = Frames::new(stream);
+            frames.writer.write(&self.hello.encode()).await?;
+            read_answer(&frames.reader.read(MAX_GREETING_BYTES).await?)?;
+            Ok(Channel::new(frames, certified, None, max_bytes))
+        };
+        timeout(GREETING_TIMEOUT, open).await?
     }
 
     /// Asks once for the text of the running rules, which a site need not be a member for. `None` if they have this digest.

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use safezone_protocol::message::Lane;
+use safezone_protocol::pair::MemberId;
 use safezone_protocol::wire::{VERSION, WireError};
 use safezone_protocol::{Edition, LogId, Tick};
 
@@ -89,6 +90,8 @@ pub struct Hello {
     pub log: Option<LogId>,
     /// Which of a coordinator's links to another this is.
     pub lane: Lane,
+    /// Which member of a pair it is, if it wants a [`Channel`](super::Channel) and no link.
+    pub member: Option<MemberId>,
 }
 
 impl Hello {
@@ -105,6 +108,7 @@ impl Hello {
             asks_with_rules: None,
             log: None,
             lane: Lane::MAIN,
+            member: None,
         }
     }
 
@@ -121,6 +125,7 @@ impl Hello {
             asks_with_rules: None,
             log: None,
             lane: Lane::MAIN,
+            member: None,
         }
     }
 
@@ -144,6 +149,7 @@ impl Hello {
             edition.unwrap_or_default(),
             hex(self.asks_with_rules),
             hex(self.log.map(|log| log.0)),
+            self.member.map(|member| member.to_string()).unwrap_or_default(),
         ];
         let count = lines.iter().rposition(|line| !line.is_empty()).map_or(0, |last| last + 1);
         let text = lines[..count.max(FIRST_LINES)].join("\n");
@@ -183,6 +189,7 @@ impl Hello {
             was_turned_away: was_turned_away == Some(true),
             asks_with_rules: line().and_then(|digest| u64::from_str_radix(digest, 16).ok()),
             log: line().and_then(|log| u64::from_str_radix(log, 16).ok()).map(LogId),
+            member: line().and_then(|member| member.parse().ok()),
             lane,
         })
     }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 
 use super::frame::{Frames, frame};
 use super::greeting::{MAX_GREETING_BYTES, NO_MEMBER, RULES, admission};
-use super::{GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
+use super::{Channel, GREETING_TIMEOUT, Hello, Link, LinkError, Role, Traffic, WRITE_PATIENCE};
 use crate::Security;
 use crate::seats::Seat;
 use crate::security::{Certified, identity};
@@ -130,6 +130,12 @@ impl Incoming {
         }
         self.frames.writer.write(&admission()).await?;
         Ok(Link::new(self.frames, &self.traffic, self.certified, Some(self.seat)))
+    }
+
+    /// The same for a member of a pair. `max_bytes` bounds each message that it sends.
+    pub async fn open<Out, In>(mut self, max_bytes: usize) -> Result<Channel<Out, In>, LinkError> {
+        self.frames.writer.write(&admission()).await?;
+        Ok(Channel::new(self.frames, self.certified, Some(self.seat), max_bytes))
     }
 
     /// Answers a site that [asks for the rules](Hello::asks_with_rules), which have this digest and text.

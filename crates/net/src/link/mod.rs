@@ -3,6 +3,7 @@
 //! The dialer sends a [`Hello`], the listener admits or refuses it, and from then on each frame is one message.
 //! A site's idle link sends nothing at all. A dead one is noticed when a write goes unacknowledged.
 
+mod channel;
 mod connection;
 mod dial;
 mod frame;
@@ -13,6 +14,7 @@ mod traffic;
 use std::io;
 use std::time::Duration;
 
+pub use channel::{Channel, ChannelReceiver, ChannelSender};
 pub use connection::{Arrived, Link, Receiver, Sender};
 pub use dial::{Dialer, Membership};
 pub use greeting::{Hello, Role};

@@ -33,7 +33,7 @@ use crate::message::{
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
 use crate::{
-    Bounds, Caveat, CoordinatorId, Edition, Gaps, LogId, Now, SealedTick, SourcesSummary, Term, Tick,
+    Bounds, Caveat, CoordinatorId, Edition, Epoch, Gaps, LogId, Now, SealedTick, SourcesSummary, Term, Tick,
     Uncounted, Witnessed,
 };
 
@@ -161,6 +161,7 @@ impl Site {
                 later_starts: boot.later_starts,
                 last_heard: boot.last_heard,
                 is_heard: false,
+                tenure: Epoch(0),
             },
             term: boot.term,
             edition: boot.edition,
@@ -195,6 +196,19 @@ impl Site {
     pub fn with_workers(mut self, workers: crate::Workers) -> Self {
         self.ledgers.workers = workers;
         self
+    }
+
+    /// Makes it the active member of a pair, which it became in this generation.
+    #[must_use]
+    pub fn with_tenure(mut self, tenure: Epoch) -> Self {
+        self.process.tenure = tenure;
+        self
+    }
+
+    /// Whether it has no link, or has had to repeat a report that still awaits its acknowledgement.
+    pub fn is_unheard(&self) -> bool {
+        self.links.all_links().is_empty()
+            || (self.links.retry_ms().is_some() && !self.links.has_just_reported())
     }
 
     /// Whether a tick that is about to be sealed must hold the groups of a keyed rule. A table of groups is costly, so

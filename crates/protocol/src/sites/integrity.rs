@@ -42,8 +42,9 @@ impl LogIntegrity {
     /// next leader must know of.
     pub fn check(&mut self, report: &Report) -> bool {
         let Report { log, position, through, process, .. } = *report;
-        let incarnation = process.incarnation;
-        let fresh = HighWaterMark { log, position, tick: through, incarnation, ..HighWaterMark::default() };
+        let Process { incarnation, tenure, .. } = process;
+        let fresh =
+            HighWaterMark { log, position, tick: through, incarnation, tenure, ..HighWaterMark::default() };
         let known = *self.mark.get_or_insert(fresh);
         // A standby that wakes relays old reports, which may name the log as it was before it was renamed.
         if incarnation == known.incarnation && through <= known.tick {

@@ -25,6 +25,7 @@ fn at(ms: u64) -> Now {
 /// A process that started at `ms`, with a log that reached `position`.
 fn process(incarnation: u64, ms: u64, position: u64) -> Process {
     Process {
+        tenure: Default::default(),
         incarnation,
         boot_tick: at(ms).tick(),
         boot_position: position,

@@ -15,6 +15,7 @@ const FLEET_ID: u8 = 15;
 const RECOLLECTION: u8 = 16;
 const MISREAD_SINCE: u8 = 21;
 const RECOVER_AT: u8 = 22;
+const TENURE: u8 = 23;
 
 /// The appended fields of a message.
 pub trait Appendix {
@@ -36,6 +37,9 @@ impl Appendix for Report {
         self.witnessed.put_appendix(writer);
         let ledgers = self.ledgers.iter().filter(|(_, it)| it.has_recover_at);
         writer.append(RECOVER_AT, &Vec::from_iter(ledgers.map(|(rule, _)| *rule)));
+        let tenure = self.process.tenure;
+        let is_new = std::mem::replace(&mut writer.memory.tenure, tenure) != tenure;
+        writer.append(TENURE, &is_new.then_some(tenure));
     }
 
     fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
@@ -49,6 +53,8 @@ impl Appendix for Report {
         let mut rules: Vec<RuleIndex> = reader.appended(RECOVER_AT, |it| it.section_list(Reader::section))?;
         rules.sort_unstable();
         self.ledgers.iter_mut().for_each(|(rule, it)| it.has_recover_at = rules.binary_search(rule).is_ok());
+        let tenure = reader.appended::<Option<_>>(TENURE, Reader::section)?.unwrap_or(reader.memory.tenure);
+        (self.process.tenure, reader.memory.tenure) = (tenure, tenure);
         Ok(())
     }
 }

@@ -177,6 +177,8 @@ pub struct Memory {
     pub lasting: Option<Lasting>,
     /// The id that went with the last [`crate::Witnessed`].
     pub fleet: FleetId,
+    /// That of the last report.
+    pub tenure: crate::Epoch,
     /// By a rule's fingerprint.
     unwatched: BTreeMap<u64, KeySet>,
 }

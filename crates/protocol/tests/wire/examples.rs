@@ -20,6 +20,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
     let span = Some(Span { first: position - 6_000, last: position });
     Report {
         process: Process {
+            tenure: Default::default(),
             incarnation: INCARNATION,
             boot_tick: START - 9_000,
             boot_position: 61_000,

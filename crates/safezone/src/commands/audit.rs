@@ -6,7 +6,7 @@ use std::io::Write;
 use anyhow::bail;
 use indicatif::ProgressBar;
 use safezone_coordinator::client::Client;
-use safezone_coordinator::json::{AuditPass, Config, Cut, Sites};
+use safezone_coordinator::json::{AuditPass, Config, Cut, Site, Sites};
 use safezone_net::ClientArgs;
 use safezone_site::audit::{self, Claim, Question, Report, Verdict, Witness};
 use serde_json::json;
@@ -21,6 +21,9 @@ use crate::{exit, runtime};
 pub struct Args {
     /// The epoch of a change that has a cut
     epoch: u64,
+    /// Of each site that is a pair, ask this member in place of the active one
+    #[arg(long, value_name = "a|b", value_parser = ["a", "b"])]
+    member: Option<String>,
     #[command(flatten)]
     coordinator: ClientArgs,
     /// Print one JSON object
@@ -58,7 +61,11 @@ async fn audit(args: &Args) -> anyhow::Result<(Cut, Report)> {
     let config: Config = coordinator.get(&format!("/v1/config/{}", cut.rules_version)).await?;
     let fleet: Sites = coordinator.get("/v1/sites").await?;
 
-    let mut urls: HashMap<_, _> = fleet.sites.into_iter().map(|site| (site.name, site.url)).collect();
+    let url = |site: Site| {
+        let member = site.members.into_iter().find(|it| Some(&it.member) == args.member.as_ref());
+        (site.name, member.map_or(site.url, |member| member.url))
+    };
+    let mut urls: HashMap<_, _> = fleet.sites.into_iter().map(url).collect();
     let witnesses = cut.sites.iter().cloned().map(|inputs| Witness {
         url: urls.remove(&inputs.site).flatten(),
         site: inputs.site,

@@ -45,6 +45,9 @@ enum Action {
         /// Every node
         #[arg(long)]
         all: bool,
+        /// A further host name or address for the certificate, such as that of a pair's other member
+        #[arg(long)]
+        host: Vec<String>,
         #[command(flatten)]
         lifetime: Lifetime,
     },
@@ -107,8 +110,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Vec::from_iter(names.into_iter().filter(|name| new.contains(name)))
         }
-        Action::Renew { names, all, lifetime } => {
+        Action::Renew { names, all, host, lifetime } => {
             let names = if all { everyone } else { names };
+            authority.add_hosts(&names, &host)?;
             authority.renew(&names, lifetime.days)?;
             eprintln!("Copy each directory over its node's. No restart is needed.");
             names

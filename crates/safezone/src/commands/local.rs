@@ -21,6 +21,9 @@ pub struct Args {
     /// How many sites to start
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     sites: u16,
+    /// Run each site as a pair of processes
+    #[arg(long)]
+    pairs: bool,
     /// How many coordinators to start; several need `etcd` on the PATH
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     coordinators: u8,
@@ -36,6 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = files::read(&args.config)?;
     let mut spec = Spec::new(std::env::current_exe()?, &config, args.sites.into());
     spec.dir = Some(args.dir);
+    spec.pairs = args.pairs;
     spec.coordinators = args.coordinators.into();
     for (flag, urls) in [("--alertmanager", args.alertmanager), ("--webhook", args.webhook)] {
         spec.coordinator_flags.extend(urls.into_iter().flat_map(|url| [flag.into(), url]));

@@ -224,6 +224,14 @@ fn row(site: &Site) -> [String; 9] {
 
 fn remarks(site: &Site) -> Vec<String> {
     let mut remarks = Vec::from_iter(site.duplicate.then(|| "two processes use this name".to_owned()));
+    remarks.extend(site.members.iter().map(|it| {
+        let role = match (it.active, it.in_sync) {
+            (true, _) => "active",
+            (false, true) => "in sync",
+            (false, false) => "OUT OF SYNC",
+        };
+        format!("{} {role}", it.member)
+    }));
     remarks.extend(site.fault.clone());
     if let Some(maintenance) = &site.maintenance {
         let until =

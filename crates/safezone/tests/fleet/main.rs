@@ -30,6 +30,7 @@ mod operations;
 mod own_limits;
 mod package;
 mod pages;
+mod pairs;
 mod prometheus;
 mod query;
 mod readers;

@@ -212,6 +212,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
                 uncounted: Default::default(),
                 gaps: Vec::new(),
                 process: Process {
+                    tenure: Default::default(),
                     incarnation: 1,
                     boot_tick: through - 100,
                     boot_position: 0,

@@ -1,17 +1,22 @@
 //! A site's part of an audit.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
 
 use axum::Json;
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use safezone_net::http::ApiError;
-use safezone_protocol::{Caveat, Tick};
+use safezone_protocol::{Caveat, LogId, Tick};
 use safezone_rules::{GroupKey, RuleSet};
+use tokio::sync::Semaphore;
 
 use super::Api;
 use crate::audit::{Question, Testimony};
+use crate::log::Catalog;
 use crate::log::reread::reread;
+use crate::silent_keys::SilentKeys;
 use crate::window::Extent;
 use crate::{known_rules, lock};
 
@@ -29,23 +34,58 @@ pub(super) async fn audit(
     State(api): State<Arc<Api>>,
     request: Request,
 ) -> Result<Json<Testimony>, ApiError> {
-    let turn = Arc::clone(&api.auditing).acquire_owned().await;
+    let turns = Arc::clone(&api.auditing);
+    answer(turns, request, move |question| {
+        let sealed = lock(&api.shared.sealed).as_ref().map(|sealed| (sealed.log, sealed.tick));
+        let catalog = |_: &_| Ok(lock(&api.shared.catalog).clone());
+        let is_running = api.shared.rules().source() == question.config;
+        testify(
+            question,
+            Evidence { data: &api.data, sealed, is_running, silent_keys: &api.shared.silent_keys },
+            catalog,
+        )
+    })
+    .await
+}
+
+/// Has `testify` answer a request, on a thread that may block, once it has one of the `turns`.
+pub async fn answer(
+    turns: Arc<Semaphore>,
+    request: Request,
+    testify: impl FnOnce(&Question) -> Result<Testimony, ApiError> + Send + 'static,
+) -> Result<Json<Testimony>, ApiError> {
+    let turn = turns.acquire_owned().await;
     // Read only now, so that audits that are waiting for their turn hold no memory.
     let question = Json::<Question>::from_request(request, &()).await;
     let Json(question) = question.map_err(|error| ApiError::new(error.status(), error.body_text()))?;
     let work = tokio::task::spawn_blocking(move || {
         let _turn = turn;
-        testify(&api, &question)
+        testify(&question)
     });
     work.await.map_err(|_| ApiError::unavailable("the site is stopping"))?.map(Json)
 }
 
-fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
+/// What an audit goes by, beside the log.
+pub struct Evidence<'a> {
+    pub data: &'a Path,
+    /// The log, and its last sealed tick.
+    pub sealed: Option<(LogId, Tick)>,
+    /// Whether the question's configuration is the running one.
+    pub is_running: bool,
+    pub silent_keys: &'a Mutex<SilentKeys>,
+}
+
+/// `catalog` lists the log, and must be exact for the ticks that it is given.
+pub fn testify(
+    question: &Question,
+    Evidence { data, sealed, is_running, silent_keys }: Evidence<'_>,
+    catalog: impl FnOnce(&Range<Tick>) -> anyhow::Result<Catalog>,
+) -> Result<Testimony, ApiError> {
     let tick = Tick(question.tick);
-    let log = lock(&api.shared.sealed).as_ref().filter(|sealed| sealed.tick >= tick).map(|sealed| sealed.log);
+    let log = sealed.filter(|(_, sealed)| *sealed >= tick).map(|(log, _)| log);
     let log = log.ok_or_else(|| ApiError::bad_request(format!("tick {tick} is not sealed here")))?;
-    let has_run = api.shared.rules().source() == question.config
-        || known_rules::contains(&api.data, &question.config).map_err(|error| internal(error.into()))?;
+    let has_run = is_running
+        || known_rules::contains(data, &question.config).map_err(|error| internal(error.into()))?;
     if !has_run {
         return Err(ApiError::bad_request(
             "this site has never run that configuration, so it will not audit by it",
@@ -65,11 +105,11 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
         return Err(ApiError::bad_request(message));
     }
 
-    let catalog = lock(&api.shared.catalog).clone();
     let (mut sums, mut extent) = (vec![0i128; rule.windows.len()], Extent::default());
     let (mut position, mut last_backdated, reach) = (0, 0, rule.span_at(tick.0));
     // No batch is dated after its arrival, so none that came earlier counts.
     let ticks = Tick(reach.start)..tick + 1;
+    let catalog = catalog(&ticks).map_err(internal)?;
     let hole = catalog.has_hole_in(&ticks).then_some(Caveat::LostInput);
     let gaps = reread(&catalog, &rules, ticks, |logged, span, pane| {
         let stamp = pane.stamp(logged);
@@ -92,7 +132,7 @@ fn testify(api: &Api, question: &Question) -> Result<Testimony, ApiError> {
         last: window.map(|span| span.last),
         sums: sums.iter().map(i128::to_string).collect(),
         caveat: gaps.of(&rules, rule).within(rule, tick).cloned().or(hole),
-        remembered: group.and_then(|key| lock(&api.shared.silent_keys).had(rule, &key, tick)),
+        remembered: group.and_then(|key| lock(silent_keys).had(rule, &key, tick)),
     })
 }
 

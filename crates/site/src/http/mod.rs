@@ -1,7 +1,7 @@
 //! The site's HTTP API.
 
-mod audit;
-mod body;
+pub mod audit;
+pub mod body;
 mod dating;
 mod decoders;
 pub mod ingest;
@@ -95,8 +95,17 @@ pub fn router(
         .merge(security.require(Scope::Read, read))
         .merge(security.require_auditor(Router::new().route("/v1/audit", post(audit::audit))))
         .with_state(api)
+        .merge(operations(security, registry, ready))
+}
+
+/// The routes that are about the process, and not about its records.
+pub fn operations(
+    security: &Security,
+    registry: Registry,
+    ready: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
+) -> Router {
+    safezone_net::http::operations(security, Arc::new(registry), ready)
         .route("/openapi.json", safezone_net::http::fixed_json(&Document::openapi()))
-        .merge(safezone_net::http::operations(security, Arc::new(registry), ready))
 }
 
 impl Api {

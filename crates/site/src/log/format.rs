@@ -2,7 +2,7 @@
 //!
 //! A group is written and synced as a whole, so a crash can tear the last frame and no other.
 //!
-//! A header has a number that is not read. A group, and each batch in it, has a string of bytes that is not read either, and is
+//! A header has a number that is not read. A pair draws it at random, so that two segments which begin alike are copies of one. A group, and each batch in it, has a string of bytes that is not read either, and is
 //! written empty: a later release can put more there without another kind of frame.
 
 use safezone_protocol::{Span, Tick};
@@ -77,9 +77,13 @@ impl<'a> Header<'a> {
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {
+        self.put_numbered(out, 0);
+    }
+
+    pub fn put_numbered(&self, out: &mut Vec<u8>, number: u64) {
         frame::put(out, |out| {
             out.push(HEADER);
-            varint::put(out, 0);
+            varint::put(out, number);
             out.extend_from_slice(self.source.as_bytes());
         });
     }

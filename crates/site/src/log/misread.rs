@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::frame;
 
-const FILE: &str = "misread";
+pub const FILE: &str = "misread";
 
 /// For each set of rules that did so: its digest, the last position that it may have read, and the names of those fields.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Misread(Vec<(u64, u64, Vec<String>)>);
 
 impl Misread {

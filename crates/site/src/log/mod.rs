@@ -18,12 +18,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use format::{BatchGroup, Header, Logged};
-pub use misread::Misread;
+pub use misread::{FILE as MISREAD_FILE, Misread};
 use safezone_protocol::Tick;
 use safezone_rules::RuleSet;
 pub use segment::{Place, Segment};
 
 use crate::lock;
+use crate::mirror::Mirror;
 use crate::sequencer::Unsynced;
 pub use crate::window::RECORD_TICKS;
 
@@ -65,6 +66,11 @@ impl Catalog {
             self.holes.push((tick.max(earliest), hole));
             tick.max(earliest)
         })
+    }
+
+    /// The last batch that it holds or has removed.
+    fn position(&self) -> u64 {
+        self.segments.back().map(|segment| segment.last).or(self.removed).unwrap_or_default().position
     }
 
     pub fn bytes(&self) -> u64 {
@@ -115,6 +121,7 @@ pub struct Log {
     /// Whether those bytes are a whole group, which a restart would take for acknowledged.
     is_spoiled_by_whole_group: bool,
     buffer: Vec<u8>,
+    mirror: Option<Arc<Mirror>>,
 }
 
 #[derive(Debug)]
@@ -127,7 +134,14 @@ struct Open {
 impl Log {
     /// Goes on after the segments in `catalog`. It never appends to one of them.
     pub fn new(dir: PathBuf, catalog: Arc<Mutex<Catalog>>) -> Self {
-        Self { dir, catalog, open: None, spoiled: None, is_spoiled_by_whole_group: false, buffer: Vec::new() }
+        let (open, spoiled, buffer, mirror) = Default::default();
+        Self { dir, catalog, open, spoiled, is_spoiled_by_whole_group: false, buffer, mirror }
+    }
+
+    /// Has what it holds, and each later change, shown to a partner.
+    pub fn mirrored_to(self, mirror: Option<Arc<Mirror>>) -> Self {
+        mirror.iter().for_each(|mirror| mirror.show_log(lock(&self.catalog).position()));
+        Self { mirror, ..self }
     }
 
     /// Writes a group and syncs it. After an error, nothing more is written until [`Self::repair`] succeeds.
@@ -139,6 +153,8 @@ impl Log {
     ) -> io::Result<()> {
         assert!(self.spoiled.is_none(), "the log must be repaired first");
         let (tick, span) = (stamp.tick(), stamp.span());
+        let mirror = self.mirror.clone();
+        let _writing = mirror.as_deref().map(Mirror::time_write);
         self.buffer.clear();
         let mut open = match self.open.take().filter(|open| open.takes(tick, rules)) {
             Some(open) => open,
@@ -149,6 +165,10 @@ impl Log {
         let is_new = open.segment.bytes == 0;
         let written = open.file.write_all(&self.buffer);
         let is_whole = written.is_ok();
+        // The two disks sync side by side. A process that is killed is never behind its partner.
+        if let Some(mirror) = mirror.as_ref().filter(|_| is_whole) {
+            mirror.show_group(open.segment.first, open.segment.bytes + self.buffer.len() as u64, span.last);
+        }
         let written = written.and_then(|()| open.file.sync_data());
         #[cfg(test)]
         let written = written.and_then(|()| fail_if_told());
@@ -170,6 +190,10 @@ impl Log {
         #[cfg(test)]
         self.spoiled.as_ref().map_or(Ok(()), |_| fail_if_told())?;
         self.spoiled.as_ref().map_or(Ok(()), Segment::trim)?;
+        if let Some(mirror) = self.mirror.as_ref().filter(|_| self.spoiled.is_some()) {
+            mirror.show_log(lock(&self.catalog).position());
+            mirror.wait()?;
+        }
         self.is_spoiled_by_whole_group = false;
         Ok(self.spoiled.take().is_some())
     }
@@ -194,7 +218,7 @@ impl Log {
     fn create(&mut self, first: Place, rules: &Arc<RuleSet>) -> io::Result<Open> {
         let segment = Segment::new(&self.dir, first);
         let file = File::create(&segment.path).inspect_err(|_| self.spoiled = Some(segment.clone()))?;
-        Header::of(rules).put(&mut self.buffer);
+        Header::of(rules).put_numbered(&mut self.buffer, self.mirror.as_ref().map_or(0, |_| rand::random()));
         Ok(Open { file, segment, rules: Arc::clone(rules) })
     }
 

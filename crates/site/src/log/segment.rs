@@ -17,7 +17,7 @@ use super::format::Header;
 use crate::files;
 
 /// A batch's place in the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Place {
     pub tick: Tick,
     pub position: u64,

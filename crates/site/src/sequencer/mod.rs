@@ -49,6 +49,8 @@ pub struct Sequencer {
     durable: VecDeque<(Tick, Entry)>,
     acks: VecDeque<Ack>,
     horizon: Horizon,
+    /// See [`Self::handle_promise`].
+    promised: Tick,
     /// The next tick to give out.
     unsealed: Tick,
     /// The earliest tick that a batch may still be stamped with.
@@ -84,6 +86,7 @@ impl Sequencer {
             durable: VecDeque::new(),
             acks: VecDeque::new(),
             horizon: Horizon::default(),
+            promised: Tick(u64::MAX),
             unsealed: window.tick(),
             open: window.tick(),
             stamped: (window.position() > 0).then(|| window.tick()),
@@ -174,6 +177,11 @@ impl Sequencer {
         self.horizon = horizon;
     }
 
+    /// No later tick is to be sealed, since a partner that took over might stamp a batch with it.
+    pub fn handle_promise(&mut self, through: Tick) {
+        self.promised = through;
+    }
+
     /// The horizon that seals are held to.
     pub fn horizon(&self) -> Horizon {
         self.horizon
@@ -196,7 +204,7 @@ impl Sequencer {
             return None;
         }
         let running = self.unsynced.front().map_or(now.tick(), |group| group.tick.min(now.tick()));
-        let until = running.min(self.horizon.sealable(now.steady_ms) + 1);
+        let until = running.min(self.horizon.sealable(now.steady_ms).min(self.promised) + 1);
         let tick = self.unsealed.max(until - CATCH_UP_TICKS);
         if tick >= until {
             return None;

@@ -11,7 +11,7 @@ use super::{SilentKeys, Update};
 use crate::lock;
 use crate::log::frame;
 
-const FILE: &str = "silent-keys";
+pub const FILE: &str = "silent-keys";
 /// The file is written afresh once it has doubled, and grown by this much more.
 const SLACK_BYTES: usize = 1 << 20;
 

@@ -12,7 +12,7 @@ use safezone_rules::{GroupKey, Rule};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::file::SilentKeysFile;
+pub use self::file::{FILE, SilentKeysFile};
 use crate::sequencer::CATCH_UP_TICKS;
 
 /// A history keeps this many beats and forgotten keys together, and then drops its oldest beats.

@@ -10,6 +10,7 @@ use crate::checkpoint::{Checkpoint, Extent, outlast_the_log};
 use crate::lock;
 use crate::log::RECORD_TICKS;
 use crate::sequencer::CATCH_UP_TICKS;
+use crate::window::Window;
 
 /// A checkpoint is due when a start would read this much of the log, or half a checkpoint's size if that is more.
 const REPLAY_BYTES: u64 = 8 << 20;
@@ -49,8 +50,7 @@ enum Progress {
 }
 
 impl Saved {
-    pub fn of(checkpoint: &Checkpoint, bytes: u64) -> Self {
-        let window = &checkpoint.window;
+    pub fn of(window: &Window, bytes: u64) -> Self {
         Self {
             log: window.log(),
             tick: window.tick(),
@@ -64,6 +64,13 @@ impl Saved {
 impl Checkpoints {
     pub fn new(saved: Saved) -> Self {
         Self { saved, progress: Progress::Idle }
+    }
+
+    /// Ends all work on the file, so that another may write it.
+    pub fn finish(&mut self) {
+        if let Progress::Writing(thread) = std::mem::take(&mut self.progress) {
+            let _ = thread.join();
+        }
     }
 
     /// Waits for a write that has begun.
@@ -83,7 +90,7 @@ impl Writer {
             Progress::Idle if self.is_checkpoint_due() => Progress::Held(Box::new(self.take_checkpoint())),
             Progress::Held(checkpoint) if checkpoint.window.log() != self.state.get().log => Progress::Idle,
             Progress::Held(checkpoint) if now > checkpoint.window.tick() + CATCH_UP_TICKS => {
-                let (data, saved) = (self.data.clone(), Saved::of(&checkpoint, 0));
+                let (data, saved) = (self.data.clone(), Saved::of(&checkpoint.window, 0));
                 let write = move || checkpoint.write(&data).map(|bytes| Saved { bytes, ..saved });
                 let started = thread::Builder::new().name("checkpoint".into()).spawn(write);
                 started.map_or_else(|error| self.finish_checkpoint(Err(error), now), Progress::Writing)
@@ -131,10 +138,8 @@ impl Writer {
         if !self.is_only_in_memory() || lock(&self.shared.core).may_rewind() {
             return;
         }
-        if let Progress::Writing(thread) = std::mem::take(&mut self.checkpoints.progress) {
-            // It writes the same file, and may have been taken too early.
-            let _ = thread.join();
-        }
+        // One that is being written may have been taken too early.
+        self.checkpoints.finish();
         let saved = self.take_checkpoint().write(&self.data);
         self.log_failure("save a checkpoint of the batches that a full disk has removed", saved.map(drop));
     }

@@ -17,16 +17,19 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use maintenance::{Retention, STATE_FILE, own_rules};
+pub use maintenance::{Pairing, RULES_FILE, Retention, STATE_FILE, own_rules};
+pub use room::LOG_DIR;
 use safezone_protocol::{Now, Tick, Witnessed};
 use safezone_rules::RuleSet;
 
 use self::checkpoints::Checkpoints;
+pub use self::checkpoints::Saved as SavedCheckpoint;
 use self::pacing::Pacing;
 use crate::inbox::{Inquiry, Outcome, Refusal, Submission};
 use crate::keys::{Keys, Receipt, Seen};
 use crate::log::format::Logged;
 use crate::log::{Log, Segment};
+use crate::mirror::Mirror;
 use crate::sequencer::{Ack, CATCH_UP_TICKS, Unsynced};
 use crate::shared::Shared;
 use crate::state::StateFile;
@@ -55,6 +58,8 @@ pub struct Writer {
     rules_are_saved: bool,
     /// The latest epoch that this process has been told to save. It is told only once, so a failed save is retried.
     witnessed: Witnessed,
+    /// At the active member of a pair, the way to the other disk.
+    mirror: Option<Arc<Mirror>>,
 }
 
 /// Batches that share a stamp, a write and an fsync.
@@ -68,8 +73,14 @@ impl Writer {
     pub fn run(mut self) -> anyhow::Result<()> {
         let (started, mut maintained) = (Instant::now(), Instant::now());
         let mut pacing = Pacing::new(started);
+        // A repeated key is answered from what was recovered, so the partner must have that first.
+        let _ = self.wait_for_partner();
         loop {
             let requests = self.shared.inbox.take(MAINTENANCE_INTERVAL);
+            if self.is_deposed() {
+                self.checkpoints.finish();
+                return Ok(());
+            }
             pacing
                 .handle_taken(Instant::now(), requests.last_batch_at.filter(|_| requests.batches.len() > 1));
             let records = requests.batches.iter().map(|batch| u64::from(batch.accepted)).sum();
@@ -94,6 +105,14 @@ impl Writer {
             }
             std::thread::sleep(pacing.pause(Instant::now(), records));
         }
+    }
+
+    fn wait_for_partner(&self) -> io::Result<()> {
+        self.mirror.as_ref().map_or(Ok(()), |mirror| mirror.wait())
+    }
+
+    fn is_deposed(&self) -> bool {
+        self.mirror.as_ref().is_some_and(|mirror| mirror.has_ended())
     }
 
     /// Maintenance reads the window. It is put off a little for a seal, so that no batch waits for that.
@@ -203,8 +222,17 @@ impl Writer {
     fn write(&mut self, BatchGroup { stamp, batches }: BatchGroup) {
         let started = Instant::now();
         let logged = batches.iter().map(Submission::logged).collect();
-        let synced = match stamp.sync(|stamp| self.log.append(stamp, &batches[0].rules, logged)) {
+        let append = |stamp: &_| {
+            self.log.append(stamp, &batches[0].rules, logged).and_then(|()| self.wait_for_partner())
+        };
+        let synced = match stamp.sync(append) {
             Ok(synced) => synced,
+            // The partner may have them, and has taken over.
+            Err(error) if self.is_deposed() => {
+                return batches
+                    .into_iter()
+                    .for_each(|it| it.answer(Err(Refusal::InDoubt(error.to_string()))));
+            }
             Err(error) => {
                 // If the repair fails too, the group stays in the sequencer, and holds up its tick's seal.
                 let error = self.repair().err().unwrap_or(error);

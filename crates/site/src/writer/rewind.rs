@@ -10,7 +10,7 @@ use super::room::LOG_DIR;
 use crate::clock::PILES_UP_TICKS;
 use crate::inbox::Requests;
 use crate::log::{Log, Place};
-use crate::recovery::{self, Recovered};
+use crate::recovery::{Recovered, Recovery};
 use crate::sequencer::Horizon;
 use crate::state::State;
 use crate::{files, lock};
@@ -95,12 +95,12 @@ impl Writer {
             let core = lock(&self.shared.core);
             (Arc::clone(&core.machine), core.clock.clone())
         };
-        let checkpoint = recovery::usable_checkpoint(&self.data, &self.rules, self.state.get());
-        let (dir, checkpoint) = (self.data.join(LOG_DIR), checkpoint.map(|(checkpoint, _)| checkpoint));
+        let recovery = Recovery::begin(&self.data, &self.rules, self.state.get());
         let Recovered { core, keys, catalog, .. } =
-            recovery::recover(&dir, checkpoint, &self.rules, &mut self.state, machine, clock)?;
+            recovery.finish(&self.rules, &mut self.state, machine, clock)?;
         (*lock(&self.shared.catalog), self.keys) = (catalog, keys);
-        self.log = Log::new(dir, Arc::clone(&self.shared.catalog));
+        self.log = Log::new(self.data.join(LOG_DIR), Arc::clone(&self.shared.catalog))
+            .mirrored_to(self.mirror.clone());
         *lock(&self.shared.core) = core;
         Ok(self.renew_horizon(Horizon::default())?)
     }

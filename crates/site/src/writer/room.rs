@@ -14,7 +14,7 @@ use crate::sequencer::CATCH_UP_TICKS;
 use crate::state::StateFile;
 use crate::{files, lock};
 
-pub(super) const LOG_DIR: &str = "log";
+pub const LOG_DIR: &str = "log";
 
 impl Writer {
     pub(super) fn make_room(&mut self) {

@@ -384,6 +384,7 @@ impl From<&BTreeMap<SiteId, HighWaterMark>> for schema::HighWaterMarks {
             crowded_rules: mark.crowded_rules,
             duplicate_through: mark.duplicate_through.map(|tick| tick.0),
             away_since: mark.away_since.map(|tick| tick.0),
+            tenure: mark.tenure.0,
         };
         Self { marks: marks.iter().map(mark).collect() }
     }
@@ -401,6 +402,7 @@ impl From<schema::HighWaterMarks> for BTreeMap<SiteId, HighWaterMark> {
             crowded_rules: mark.crowded_rules,
             duplicate_through: mark.duplicate_through.map(Tick),
             away_since: mark.away_since.map(Tick),
+            tenure: Epoch(mark.tenure),
         };
         stored.marks.iter().map(|stored| (SiteId(stored.site), mark(stored))).collect()
     }

@@ -66,6 +66,7 @@ impl From<&Lineage> for schema::Lineage {
             skipped,
             watermarks,
             waits_through,
+            pairs,
         }: &Lineage,
     ) -> Self {
         let epochs = skipped.iter().map(|it| schema::Epochs { from: it.start.0, until: it.end.0 });
@@ -87,6 +88,7 @@ impl From<&Lineage> for schema::Lineage {
             maintenance_until_tick: maintenance.end.0,
             skipped_epochs: epochs.collect(),
             recalled: Vec::new(),
+            pairs: pairs.iter().map(Into::into).collect(),
             watermarks: watermarks.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
             waits_through: waits_through.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
         }
@@ -107,6 +109,7 @@ impl From<schema::Lineage> for Lineage {
             generation: stored.generation.map_or(Generation { review, ..Generation::default() }, Into::into),
             editions: stored.editions.into_iter().map(edition).collect(),
             reading_edits: stored.reading_edit_ticks.into_iter().map(Tick).collect(),
+            pairs: std::sync::Arc::new(stored.pairs.into_iter().map(Into::into).collect()),
             known_before: Tick(stored.known_before_tick),
             lost: stored.lost.map(|lost| (SiteId(stored.lost_site), edition(lost))),
             maintenance: Tick(stored.maintenance_from_tick)..Tick(stored.maintenance_until_tick),

@@ -12,6 +12,7 @@ mod epochs;
 mod format_1;
 mod inputs;
 mod lineage;
+mod pairs;
 mod published;
 mod schema;
 mod stamp;

@@ -116,6 +116,8 @@ pub struct Lineage {
     pub generation: Option<super::lineage::StoredGeneration>,
     #[prost(uint64, repeated, tag = "95")]
     pub reading_edit_ticks: Vec<u64>,
+    #[prost(message, repeated, tag = "100")]
+    pub pairs: Vec<super::pairs::StoredSet>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -404,6 +406,8 @@ pub struct HighWaterMark {
     pub crowded_rules: u64,
     #[prost(uint64, optional, tag = "11")]
     pub away_since: Option<u64>,
+    #[prost(uint64, tag = "100")]
+    pub tenure: u64,
 }
 
 /// With no `state`, it removes the alert's state.

@@ -76,6 +76,7 @@ fn cut(sites: u32, window: u64) -> Arc<Cut> {
 
 fn marks(sites: u32) -> Arc<BTreeMap<SiteId, HighWaterMark>> {
     let mark = |inputs: &Inputs| HighWaterMark {
+        tenure: Default::default(),
         away_since: None,
         log: inputs.log,
         position: inputs.span.map_or(0, |span| span.last),

@@ -14,8 +14,8 @@ use reqwest::header::CONTENT_TYPE;
 use safezone_rules::{Batch, RuleSet};
 use tokio::sync::oneshot;
 
-use super::{SITE, SitePlan};
-use crate::cluster::Cluster;
+use super::SitePlan;
+use crate::cluster::{Cluster, Node};
 use crate::load::{Encoder, Format, Receipt};
 use crate::scenario::Traffic;
 
@@ -63,7 +63,12 @@ impl Pool {
 }
 
 /// Gives what was sent, and how long each bare fsync took. Those run meanwhile, to share the disk's moods.
-pub async fn run(cluster: &Cluster, pool: &Pool, plan: &SitePlan) -> anyhow::Result<(Vec<Sent>, Vec<f64>)> {
+pub async fn run(
+    cluster: &Cluster,
+    site: Node,
+    pool: &Pool,
+    plan: &SitePlan,
+) -> anyhow::Result<(Vec<Sent>, Vec<f64>)> {
     let records: usize = pool.bodies.iter().map(|body| body.records).sum();
     let period =
         Duration::from_secs_f64(records as f64 / pool.bodies.len() as f64 / f64::from(plan.rate.max(1)));
@@ -73,7 +78,8 @@ pub async fn run(cluster: &Cluster, pool: &Pool, plan: &SitePlan) -> anyhow::Res
     let (path, (done, bare)) = (cluster.dir().join("bare"), oneshot::channel());
     thread::spawn(move || done.send(bare_fsyncs(&path, bytes, period.max(Duration::from_millis(10)), end)));
 
-    let url = format!("{}/v1/records", cluster.url(SITE));
+    let url = format!("{}/v1/records", cluster.url(site));
+    let run: u32 = rand::random();
     let connection = async |lane: u32| {
         let mut sent = Vec::new();
         for number in (lane..).step_by(plan.connections as usize) {
@@ -86,7 +92,9 @@ pub async fn run(cluster: &Cluster, pool: &Pool, plan: &SitePlan) -> anyhow::Res
             }
             let body = number as usize % pool.bodies.len();
             let request = cluster.http().post(&url).body(pool.bodies[body].bytes.clone());
-            let request = request.header(CONTENT_TYPE, pool.content_type).header("idempotency-key", number);
+            let request = request
+                .header(CONTENT_TYPE, pool.content_type)
+                .header("idempotency-key", format!("{run}-{number}"));
             let receipt: Receipt = request.send().await?.error_for_status()?.json().await?;
             ensure!(receipt.accepted == pool.bodies[body].records, "the site turned good records away");
             sent.push(Sent { body, tick: receipt.tick, latency_ms: due.elapsed().as_secs_f64() * 1000.0 });

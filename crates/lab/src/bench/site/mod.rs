@@ -5,6 +5,7 @@
 
 mod customers;
 mod load;
+mod pair;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -17,6 +18,7 @@ use safezone_protocol::TICK_MS;
 use serde::Serialize;
 
 use self::load::{Pool, Sent};
+use self::pair::PairReport;
 use super::meter::{cpu_ms, peak_rss_kib};
 use super::report::percentile;
 use crate::clock;
@@ -53,6 +55,9 @@ pub struct SitePlan {
     /// How long the load runs; 10m fills the window
     #[arg(long, value_parser = humantime::parse_duration, default_value = "20s")]
     pub duration: Duration,
+    /// Run the site as a pair. The restart is then the standby's takeover, and the other member catches up from an empty disk
+    #[arg(long)]
+    pub pairs: bool,
 }
 
 /// The figures of one run.
@@ -76,6 +81,8 @@ pub struct SiteReport {
     pub restart_ms: u64,
     pub checkpoint_mib: f64,
     pub restart_rss_mib: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pair: Option<PairReport>,
 }
 
 /// Runs a plan with this `safezone` program. Fails if the site's sums are ever wrong.
@@ -89,14 +96,15 @@ pub async fn run_site(binary: PathBuf, plan: &SitePlan) -> anyhow::Result<SiteRe
     let mut spec = Spec::new(binary, pool.rules.source(), 1);
     // Nothing is removed, so that the log's size can be divided by the records sent.
     spec.site_flags = ["--audit-retention", "1d", "--max-log-size", "1TiB"].map(String::from).into();
+    spec.pairs = plan.pairs;
     let mut cluster = Cluster::start(spec).await?;
     let pid = cluster[SITE].entry.pid;
     let process = |pid| cpu_ms(pid).zip(peak_rss_kib(pid)).context("this benchmark needs /proc");
 
     let bar = clock::progress("playing", plan.duration.as_millis() as u64 / TICK_MS);
     let (started, (cpu_before_ms, _)) = (Instant::now(), process(pid)?);
-    let (sent, bare_ms) = tokio::select! {
-        outcome = load::run(&cluster, &pool, plan) => outcome?,
+    let (mut sent, bare_ms) = tokio::select! {
+        outcome = load::run(&cluster, SITE, &pool, plan) => outcome?,
         () = clock::show(&bar, clock::unix_ms(), 0) => unreachable!("the bar moves for ever"),
     };
     let (seconds, (cpu_after_ms, rss_kib)) = (started.elapsed().as_secs_f64(), process(pid)?);
@@ -104,12 +112,20 @@ pub async fn run_site(binary: PathBuf, plan: &SitePlan) -> anyhow::Result<SiteRe
     check_window(&cluster, &pool, &sent).await?;
     customers::check_groups(&cluster, &pool, &sent).await?;
 
-    cluster[SITE].kill();
-    let killed = Instant::now();
-    cluster.restart(SITE).await?;
-    let restart_ms = killed.elapsed().as_millis() as u64;
+    let log_bytes = bytes_in(&cluster[SITE].entry.data.join("log"))?;
+    let measured = sent.len();
+    let (restart_ms, pair) = if plan.pairs {
+        let (takeover_ms, report) = pair::fail_over(&mut cluster, &pool, plan, &mut sent).await?;
+        (takeover_ms, Some(report))
+    } else {
+        cluster[SITE].kill();
+        let killed = Instant::now();
+        cluster.restart(SITE).await?;
+        (killed.elapsed().as_millis() as u64, None)
+    };
     let window_records = check_window(&cluster, &pool, &sent).await?;
     let groups = customers::check_groups(&cluster, &pool, &sent).await?;
+    sent.truncate(measured);
 
     let records = sent.iter().map(|sent| pool.bodies[sent.body].records).sum::<usize>() as f64;
     let cpu_s = (cpu_after_ms - cpu_before_ms) as f64 / 1000.0;
@@ -125,7 +141,7 @@ pub async fn run_site(binary: PathBuf, plan: &SitePlan) -> anyhow::Result<SiteRe
         site_cores: cpu_s / seconds,
         records_per_core_s: records / cpu_s,
         site_rss_mib_max: rss_kib as f64 * 1024.0 / MIB,
-        log_bytes_per_record: bytes_in(&cluster[SITE].entry.data.join("log"))? as f64 / records,
+        log_bytes_per_record: log_bytes as f64 / records,
         ack_p50_ms,
         ack_p99_ms,
         bare_fsync_p50_ms,
@@ -136,6 +152,7 @@ pub async fn run_site(binary: PathBuf, plan: &SitePlan) -> anyhow::Result<SiteRe
             as f64
             / MIB,
         restart_rss_mib: process(cluster[SITE].entry.pid)?.1 as f64 * 1024.0 / MIB,
+        pair,
     })
 }
 
@@ -209,6 +226,7 @@ impl fmt::Display for SiteReport {
         write!(
             f,
             "restart       {restart_ms} ms and {restart_rss_mib:.1} MiB, with {window_records} records in the window"
-        )
+        )?;
+        self.pair.iter().try_for_each(|pair| write!(f, "\n{pair}"))
     }
 }

@@ -1,6 +1,7 @@
 mod cells;
 mod incidents;
 mod pace;
+mod pairs;
 mod random;
 mod restores;
 mod sources;
@@ -141,6 +142,7 @@ impl Story {
         let args =
             NotifyArgs { input_stopped_after: Duration::from_secs(30).into(), ..NotifyArgs::default() };
         let oslo = SiteView {
+            pair: None,
             duplicate: false,
             fault: None,
             lost_through: None,

@@ -1,13 +1,14 @@
 #!/bin/bash
-# Stands in for ssh, scp, dpkg and systemctl, according to the name that it is run by.
+# Stands in for ssh, scp, dpkg, chown and systemctl, according to the name that it is run by.
 # Each machine is a folder in $MACHINES, and every path that a command names is taken to be inside that folder.
 set -euo pipefail
 
 case ${0##*/} in
 scp)
-    machine=${2%%:*} path=${2#*:}
+    target=${!#}
+    machine=${target%%:*} path=${target#*:}
     [[ $path == /* ]] || path=/root/$path
-    cp "$1" "$MACHINES/${machine#root@}$path"
+    cp "${@:1:$#-1}" "$MACHINES/${machine#root@}$path"
     ;;
 ssh)
     export MACHINE=$MACHINES/${1#root@}
@@ -20,6 +21,7 @@ dpkg)
     exec /usr/bin/dpkg --root="$MACHINE" --log=/dev/null --force-not-root,depends,script-chrootless,bad-path \
         --refuse-confold,confdef,confnew "$@"
     ;;
+chown) ;;
 systemctl)
     # A machine runs one unit. Its program is the one that the installed unit file names, and the test gives its flags.
     action=$1 unit=$(cat "$MACHINE/run/unit")
@@ -27,6 +29,12 @@ systemctl)
     [[ " $* " == *" $unit "* ]] || exit 0
     case $action in
     start) ;;
+    enable) exit 0 ;;
+    restart | disable)
+        [[ ! -e $MACHINE/run/pid ]] || kill "$(cat "$MACHINE/run/pid")"
+        rm -f "$MACHINE/run/pid"
+        [[ $action == restart ]] || exec flock "$MACHINE/run/lock" true
+        ;;
     try-restart)
         kill "$(cat "$MACHINE/run/pid")"
         echo "${MACHINE##*/}" >>"$MACHINES/restarted"
@@ -35,6 +43,12 @@ systemctl)
     esac
     read -r program role _ < <(sed -n 's/^ExecStart=//p' "$MACHINE/lib/systemd/system/$unit.service")
     mapfile -t flags <"$MACHINE/run/flags"
+    if [[ -e $MACHINE/etc/safezone/pair.env ]]; then
+        # shellcheck disable=SC1090
+        source <(sed -f "$MACHINE/run/addresses" "$MACHINE/etc/safezone/pair.env")
+        read -ra pair <<<"$PAIR"
+        flags+=("${pair[@]}")
+    fi
     # The process holds this lock for as long as it lives, so taking it waits for the old one to end.
     exec 9>"$MACHINE/run/lock"
     flock 9

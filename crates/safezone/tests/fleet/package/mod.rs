@@ -4,6 +4,8 @@
 //! `scripts/package.sh` has built, name it in `SAFEZONE_PACKAGE`.
 #![cfg(target_os = "linux")]
 
+mod machines;
+mod pairs;
 mod runbook;
 
 use std::path::{Path, PathBuf};

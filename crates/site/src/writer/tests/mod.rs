@@ -10,6 +10,7 @@ mod damage;
 mod full_disk;
 mod keys;
 mod long_windows;
+mod mirrored;
 mod random;
 mod refused;
 mod rejected;
@@ -71,8 +72,15 @@ impl Site {
         let state = StateFile::open(&dir.path().join(STATE_FILE)).unwrap();
         let clock = clock(crate::clock::guess(state.get(), *lock(&now)).0);
         let machine = Arc::clone(&now);
-        let writer =
-            Writer::open(dir.path(), rules, retention, metrics, Arc::new(move || *lock(&machine)), clock);
+        let writer = Writer::open(
+            dir.path(),
+            rules,
+            retention,
+            metrics,
+            Arc::new(move || *lock(&machine)),
+            clock,
+            None,
+        );
         Self { writer: writer.unwrap(), dir, now }
     }
 

@@ -1,0 +1,95 @@
+//! The leader's part in a pair: which changes of its set to commit.
+
+use super::{Ask, InSyncSet, Saved, Wish};
+use crate::{Epoch, Tick};
+
+/// What the leader knows of a site, apart from what its members ask.
+#[derive(Clone, Copy, Debug)]
+pub struct Records {
+    /// Its set in the store, or on the way there.
+    pub set: Option<InSyncSet>,
+    /// See [`super::Announcement::era`].
+    pub era: Epoch,
+    /// A generation that is later than any of an earlier term, and than the era.
+    pub unused_generation: Epoch,
+    /// A position that its log has reached.
+    pub position: u64,
+    /// An operator has given up its input through this tick, and it has not been heard since.
+    pub accepted_loss: Option<Tick>,
+}
+
+/// What becomes of an [`Ask`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// Commit this set. The members learn of it from the store.
+    Commit(InSyncSet),
+    /// The member wants the lead, and may lack acknowledged batches. Only an operator can let it go on.
+    Stranded,
+    /// It is out of date, or asks for no change.
+    Nothing,
+}
+
+/// What one pair's members have said in this term, for as long as the store may lack their set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Controller {
+    /// Each member's last word in this era. It will take no set from an earlier one.
+    words: [Option<Saved>; 2],
+    /// The latest set in any of their words.
+    latest: Option<InSyncSet>,
+}
+
+impl Controller {
+    /// Takes a member's ask.
+    pub fn decide(&mut self, Ask { word, wish }: Ask, records: Records) -> Decision {
+        let saved = word.saved;
+        if saved.era != records.era {
+            return Decision::Nothing;
+        }
+        self.words[saved.disk.member as usize] = Some(saved);
+        // Of two sets with one generation, the last is taken.
+        self.latest = [saved.set, self.latest].into_iter().flatten().max_by_key(|set| set.generation);
+        let latest = [self.latest, records.set].into_iter().flatten().max_by_key(|set| set.generation);
+        let Some(set) = latest else { return Decision::Nothing };
+        let generation = records.unused_generation.max(Epoch(set.generation.0 + 1));
+        let is_confirmed = latest == records.set && set.generation > records.era;
+        if is_confirmed {
+            *self = Self::default();
+        }
+        // A pair begins with the lone site's own log, and with no other that a new member's directory may hold.
+        let is_long_enough = word.position >= records.position;
+        let is_sound = set.generation > InSyncSet::FIRST || (set.active == saved.disk && is_long_enough);
+        if !is_confirmed && is_sound && self.is_vouched_for(set) {
+            *self = Self::default();
+            return Decision::Commit(InSyncSet { generation, ..set });
+        }
+        if saved.set != latest {
+            return Decision::Nothing;
+        }
+        let alone = InSyncSet { generation, tenure: generation, active: saved.disk, standby: None, ..set };
+        match wish {
+            Wish::Add(disk) if is_confirmed && set.active == saved.disk && saved.invited == Some(disk) => {
+                Decision::Commit(InSyncSet { generation, standby: Some(disk), ..set })
+            }
+            Wish::Lead if is_confirmed && saved.is_in_sync() && is_long_enough => {
+                let tenure = if set.active == saved.disk { set.tenure } else { generation };
+                Decision::Commit(InSyncSet { tenure, ..alone })
+            }
+            Wish::Lead if records.accepted_loss > set.lost_through => {
+                Decision::Commit(InSyncSet { lost_through: records.accepted_loss, ..alone })
+            }
+            Wish::Lead => Decision::Stranded,
+            Wish::Add(_) | Wish::Confirm | Wish::Call => Decision::Nothing,
+        }
+    }
+
+    /// Whether no member can know a later set. Both must have spoken, from each disk that such a set could have made active.
+    fn is_vouched_for(&self, set: InSyncSet) -> bool {
+        let [Some(a), Some(b)] = self.words else { return false };
+        // Two lone sites' disks each have a first set, and nothing tells whose records to give up.
+        if a.set != b.set && a.generation() == b.generation() {
+            return false;
+        }
+        let invited = [a, b].into_iter().filter(|word| word.set == Some(set)).filter_map(|word| word.invited);
+        set.disks().chain(invited).all(|disk| [a.disk, b.disk].contains(&disk))
+    }
+}

@@ -1,0 +1,139 @@
+//! When a member gives up on its partner. A mistake here costs a failover, and never a batch.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ask, Member, Role, Wish, Word};
+use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
+
+/// How often a member speaks to its partner, and repeats what it asks of the leader.
+const BEAT_MS: u64 = 100;
+
+/// A link on which nothing has come for this long is closed. The partner then has time to take over within a cut's deadline.
+pub const SILENCE_MS: u64 = 500;
+
+/// If both ask for the lead, the active member should get it, since that costs no recovery. So the other waits this much longer.
+const DEFERENCE_MS: u64 = 100;
+
+/// How long a member that starts waits to hear of a later set, or a longer log.
+const START_MS: u64 = 1_000;
+
+const _: () = assert!(SILENCE_MS + DEFERENCE_MS + 2 * PATIENCE_MS < CUT_DEADLINE_MS);
+
+/// What an active member knows to be wrong with itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// Nothing.
+    #[default]
+    Sound,
+    /// No leader answers it. There may be none.
+    Unheard,
+    /// Its disk hangs or takes no batches.
+    DiskFailing,
+}
+
+/// From a member to its partner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    /// Where it stands.
+    pub word: Word,
+    health: Health,
+    /// How long ago the leader last [called](super::ToMember::Call) it.
+    called_ago_ms: Option<u64>,
+}
+
+/// A [`Member`]'s timers. All instants are on the steady clock.
+#[derive(Clone, Debug, Default)]
+pub struct Watchdog {
+    /// When the link is to be closed, while it is up.
+    silent_ms: Option<u64>,
+    /// When the partner will have had its time.
+    waited_ms: Option<u64>,
+    called_ms: Option<u64>,
+    /// The first call that this member has heard and its partner has not.
+    missed_call_ms: Option<u64>,
+    partner_health: Health,
+    last_beat: Option<(u64, Word, Health)>,
+    last_ask: Option<(u64, Ask)>,
+}
+
+impl Watchdog {
+    /// That of a member which starts.
+    pub fn new(now_ms: u64) -> Self {
+        Self { waited_ms: Some(now_ms + START_MS), ..Self::default() }
+    }
+
+    /// The link has come up, or something has come by it.
+    pub fn handle_heard(&mut self, now_ms: u64) {
+        self.silent_ms = Some(now_ms + SILENCE_MS);
+    }
+
+    /// The partner's beat has come.
+    pub fn handle_beat(&mut self, now_ms: u64, beat: Beat, member: &mut Member) {
+        let called_ms = beat.called_ago_ms.map(|ago_ms| now_ms.saturating_sub(ago_ms) + PATIENCE_MS);
+        self.missed_call_ms.take_if(|missed_ms| called_ms >= Some(*missed_ms));
+        self.partner_health = beat.health;
+        member.handle_partner(beat.word);
+    }
+
+    /// The link has gone down, or has been closed.
+    pub fn handle_link_down(&mut self, now_ms: u64, member: &mut Member) {
+        member.handle_link_down();
+        let wait_ms = if matches!(member.word().role, Role::Active(_)) { 0 } else { DEFERENCE_MS };
+        let waited_ms = self.waited_ms.max(Some(now_ms + wait_ms));
+        *self = Self { waited_ms, called_ms: self.called_ms, ..Self::default() };
+    }
+
+    /// The leader has called.
+    pub fn handle_call(&mut self, now_ms: u64) {
+        (self.called_ms, self.last_beat) = (Some(now_ms), None);
+        self.missed_call_ms = self.silent_ms.and(self.missed_call_ms.or(Some(now_ms)));
+    }
+
+    /// Time has passed. True if the link must be closed.
+    pub fn step(&mut self, now_ms: u64, member: &mut Member) -> bool {
+        if self.waited_ms.take_if(|due_ms| *due_ms <= now_ms).is_some() {
+            member.handle_waited();
+        }
+        self.missed_call_ms.take_if(|_| self.called_ms.is_none_or(|ms| ms + CUT_DEADLINE_MS <= now_ms));
+        let is_cut_off = self.missed_call_ms.is_some_and(|ms| ms + PATIENCE_MS <= now_ms);
+        member.set_partner_failing(is_cut_off || self.partner_health == Health::DiskFailing);
+        self.silent_ms.is_some_and(|due_ms| due_ms <= now_ms)
+    }
+
+    /// When to call [`Self::step`] and the polls, unless an input comes first.
+    pub fn poll_timeout(&self, now_ms: u64) -> u64 {
+        let beat_ms = self.last_beat.map_or(now_ms, |(sent_ms, ..)| sent_ms) + BEAT_MS;
+        let others = [self.silent_ms, self.waited_ms, self.missed_call_ms.map(|ms| ms + PATIENCE_MS)];
+        others.into_iter().flatten().filter(|due_ms| *due_ms > now_ms).fold(beat_ms, u64::min)
+    }
+
+    /// What to send the partner now.
+    pub fn poll_beat(&mut self, now_ms: u64, member: &Member, health: Health) -> Option<Beat> {
+        let word = member.word();
+        let is_sent = self.last_beat.is_some_and(|(sent_ms, last, last_health)| {
+            now_ms < sent_ms + BEAT_MS && is_alike(last, word) && last_health == health
+        });
+        if is_sent || self.silent_ms.is_none() {
+            return None;
+        }
+        self.last_beat = Some((now_ms, word, health));
+        Some(Beat { word, health, called_ago_ms: self.called_ms.map(|ms| now_ms.saturating_sub(ms)) })
+    }
+
+    /// What to send every coordinator now. A calm pair has nothing.
+    pub fn poll_ask(&mut self, now_ms: u64, member: &Member) -> Option<Ask> {
+        let word = member.word();
+        let doubts = self.partner_health == Health::Unheard && word.saved.is_in_sync();
+        let ask = member.ask().or(doubts.then_some(Ask { word, wish: Wish::Call }))?;
+        let is_sent = self.last_ask.is_some_and(|(sent_ms, last)| {
+            now_ms < sent_ms + BEAT_MS && last.wish == ask.wish && is_alike(last.word, word)
+        });
+        self.last_ask = if is_sent { self.last_ask } else { Some((now_ms, ask)) };
+        (!is_sent).then_some(ask)
+    }
+}
+
+/// A new position alone is no news.
+fn is_alike(last: Word, word: Word) -> bool {
+    Word { position: word.position, ..last } == word
+}

@@ -1,0 +1,365 @@
+//! The loop that feeds a member's state machine and carries out what it says.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use safezone_protocol::pair::{
+    Announcement, Ask, Beat, Feed, Health, InSyncSet, Member, Output, Role, Saved, ToMember, Watchdog,
+};
+use tokio::sync::{oneshot, watch};
+use tokio::time::Instant;
+
+use super::follower::Progress;
+use super::forward::Forwarder;
+use super::front::{Front, HOLD, Route};
+use super::head_start::HeadStart;
+use super::links::{Link, Outbox, PartnerChannel};
+use super::message::Message;
+use super::service::{Service, Start};
+use super::{directory, feed, follower};
+use crate::engine::Setting;
+use crate::lock;
+use crate::mirror::Mirror;
+use crate::state::Slots;
+
+/// How long a member that is told to stop waits for its partner to take over.
+const HANDOVER: Duration = Duration::from_secs(5);
+
+pub type Events = Sender<Event>;
+
+#[expect(clippy::large_enum_variant, reason = "there are a few a second")]
+pub enum Event {
+    /// A connection to the partner, any beat that began it, and what to drop when it is closed.
+    Connected(PartnerChannel, Option<Beat>, oneshot::Sender<()>),
+    Beat(u64, Beat),
+    /// See [`Member::handle_level`].
+    Level(u64),
+    LinkFailed(u64, anyhow::Error),
+    /// A coordinator's message, or the end of its channel.
+    Coordinator(usize, Option<ToMember>),
+    /// The service has begun or ended.
+    Changed,
+    Stop,
+}
+
+pub struct Driver {
+    site: Arc<Setting>,
+    url: String,
+    front: Arc<Front>,
+    events: Events,
+    asks: watch::Sender<Option<Ask>>,
+    saved: Slots<Saved>,
+    member: Member,
+    watchdog: Watchdog,
+    /// What each coordinator that is linked has last announced.
+    announcements: Vec<Option<Announcement>>,
+    link: Option<Link>,
+    links_made: u64,
+    /// The feed or the follower on that link.
+    copying: Option<JoinHandle<()>>,
+    is_feed_due: bool,
+    is_awaited: bool,
+    service: Option<Service>,
+    head_start: Option<HeadStart>,
+    stop_by: Option<Instant>,
+}
+
+fn now_ms() -> u64 {
+    safezone_net::machine_now().steady_ms
+}
+
+impl Driver {
+    pub fn new(
+        site: Arc<Setting>,
+        url: String,
+        (saved, position): (Slots<Saved>, u64),
+        front: Arc<Front>,
+        asks: watch::Sender<Option<Ask>>,
+        events: Events,
+    ) -> Self {
+        lock(&front.standby.progress).position = position;
+        Self {
+            announcements: vec![None; site.args.coordinators.len()],
+            member: Member::new(*saved.get(), position, rand::random()),
+            watchdog: Watchdog::new(now_ms()),
+            site,
+            url,
+            front,
+            events,
+            asks,
+            saved,
+            link: None,
+            links_made: 0,
+            copying: None,
+            is_feed_due: false,
+            is_awaited: false,
+            service: None,
+            head_start: None,
+            stop_by: None,
+        }
+    }
+
+    /// Runs until it has been told to stop and has handed over, or its engine or its disk has failed.
+    pub fn run(mut self, inbox: &Receiver<Event>) -> anyhow::Result<()> {
+        let mut run = || {
+            while self.step()? {
+                let pause =
+                    Duration::from_millis(self.watchdog.poll_timeout(now_ms()).saturating_sub(now_ms()));
+                let first = inbox.recv_timeout(pause);
+                anyhow::ensure!(!matches!(first, Err(RecvTimeoutError::Disconnected)));
+                first.into_iter().chain(inbox.try_iter()).try_for_each(|event| self.take(event))?;
+            }
+            Ok(())
+        };
+        let outcome = run();
+        let outcome = outcome.and(self.stop_serving()).and(self.close_link());
+        // What has been forwarded still gets its answer.
+        if !matches!(*self.front.route.borrow(), Route::Partner(_)) {
+            self.front.route.send_replace(Route::Hold(Instant::now() - HOLD));
+        }
+        outcome
+    }
+
+    fn take(&mut self, event: Event) -> anyhow::Result<()> {
+        self.note_position();
+        let is_up = |id| self.link.as_ref().is_some_and(|link| link.id == id);
+        match event {
+            Event::Connected(channel, beat, open) if self.link.is_none() => {
+                self.links_made += 1;
+                self.link = Some(Link::start(
+                    self.links_made,
+                    channel,
+                    open,
+                    self.events.clone(),
+                    &self.site.runtime,
+                ));
+                self.watchdog.handle_heard(now_ms());
+                beat.into_iter().for_each(|beat| self.watchdog.handle_beat(now_ms(), beat, &mut self.member));
+            }
+            Event::Beat(id, beat) if is_up(id) => {
+                self.watchdog.handle_heard(now_ms());
+                self.watchdog.handle_beat(now_ms(), beat, &mut self.member);
+            }
+            Event::Level(id) if is_up(id) => self.member.handle_level(),
+            Event::LinkFailed(id, error) if is_up(id) => self.lose_link(&error)?,
+            Event::Coordinator(_, Some(ToMember::Call)) => self.watchdog.handle_call(now_ms()),
+            Event::Coordinator(nth, message) => {
+                self.announcements[nth] = message.and_then(ToMember::announcement);
+                // Some copies of the store may lag.
+                let age = |it: &&Announcement| (it.era, it.set.map(|set| set.generation));
+                match self.announcements.iter().flatten().max_by_key(age) {
+                    Some(latest) => self.member.handle_announcement(*latest),
+                    None => self.member.handle_cut_off(),
+                }
+            }
+            Event::Stop => self.stop_by = Some(Instant::now() + HANDOVER),
+            Event::Connected(..)
+            | Event::Beat(..)
+            | Event::Level(_)
+            | Event::LinkFailed(..)
+            | Event::Changed => {}
+        }
+        self.carry_out()
+    }
+
+    /// Does what is due. False once the process is to end.
+    fn step(&mut self) -> anyhow::Result<bool> {
+        self.note_position();
+        if self.watchdog.step(now_ms(), &mut self.member) {
+            self.carry_out()?;
+            self.lose_link(&anyhow!("the partner has fallen silent"))?;
+        }
+        let goes_on = self.hand_over();
+        self.carry_out()?;
+        let health = self.service.as_ref().map_or(Health::Sound, Service::health);
+        if let Some((link, beat)) =
+            self.link.as_ref().zip(self.watchdog.poll_beat(now_ms(), &self.member, health))
+        {
+            let _ = link.outbox.send(Message::Beat(beat));
+        }
+        if let Some(ask) = self.watchdog.poll_ask(now_ms(), &self.member) {
+            self.asks.send_replace(Some(ask));
+        }
+        self.start_feed()?;
+        let (own, partner) = (self.member.word(), self.member.partner());
+        if own.role == Role::Following && own.saved.is_whole && self.head_start.is_none() {
+            let is_level = partner.is_some_and(|partner| partner.role == Role::Active(Feed::Level));
+            let start = || HeadStart::start(self.site.args.data.clone(), self.front.standby.progress.clone());
+            self.head_start = is_level.then(start).transpose()?;
+        }
+        self.front.standby.show(own, partner);
+        self.route();
+        Ok(goes_on)
+    }
+
+    /// Takes the next step of a clean stop. False once that is over, or if the engine has ended by itself.
+    fn hand_over(&mut self) -> bool {
+        let Some(stop_by) = self.stop_by else {
+            return !self.service.as_ref().is_some_and(Service::has_ended);
+        };
+        let (own, partner) =
+            (self.member.word(), self.member.partner().filter(|partner| !partner.is_leaving));
+        let has_time = Instant::now() < stop_by;
+        match &self.service {
+            Some(service) if service.has_ended() => self.member.leave(),
+            Some(service) => {
+                let has_standby = own.saved.set.is_some_and(|set| set.standby.is_some());
+                let is_level = own.role == Role::Active(Feed::Level);
+                if partner.is_none() || (has_standby && is_level) || !has_time {
+                    service.finish();
+                }
+                // An engine that waits for a lost partner cannot finish.
+                return Instant::now() < stop_by + Duration::from_secs(1) && (is_level || !self.is_awaited);
+            }
+            None => self.member.leave(),
+        }
+        // It forwards what comes meanwhile, so it stays until the partner is active without it.
+        let is_needed = own.saved.is_in_sync() && !own.saved.is_alone() && partner.is_some();
+        let is_succeeded = own.saved.set.is_some_and(|set| set.active.member != own.saved.disk.member);
+        let has_no_route =
+            matches!(*self.front.route.borrow(), Route::Hold(since) if since.elapsed() < HOLD / 3);
+        has_time && (is_needed || (is_succeeded && has_no_route))
+    }
+
+    fn note_position(&mut self) {
+        let followed = || lock(&self.front.standby.progress).position;
+        self.member.set_position(self.service.as_ref().map_or_else(followed, |it| it.mirror.position()));
+    }
+
+    fn carry_out(&mut self) -> anyhow::Result<()> {
+        while let Some(output) = self.member.poll_output() {
+            match output {
+                Output::Save(saved) => {
+                    if let Some(set) = saved.set.filter(|_| saved.set != self.saved.get().set) {
+                        let (active, standby) =
+                            (set.active.member, set.standby.map(|disk| disk.member.to_string()));
+                        tracing::info!(generation = %set.generation, %active, standby, "the in-sync set has changed");
+                    }
+                    self.saved
+                        .save(|it| *it = saved)
+                        .context("cannot save this member's part in its pair")?;
+                }
+                Output::Await(is_awaited) => {
+                    self.is_awaited = is_awaited;
+                    self.service.iter().for_each(|service| service.mirror.set_awaited(is_awaited));
+                    self.service.iter().flat_map(Service::shared).for_each(|it| it.sealable.notify_one());
+                }
+                Output::Serve(set) => self.serve(set)?,
+                Output::StopServing => self.stop_serving()?,
+                Output::Feed => self.is_feed_due = true,
+                Output::Follow => self.follow()?,
+                Output::CloseLink => {
+                    self.close_link()?;
+                    self.watchdog.handle_link_down(now_ms(), &mut self.member);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn serve(&mut self, set: InSyncSet) -> std::io::Result<()> {
+        let Progress { position, promised, .. } = lock(&self.front.standby.progress).clone();
+        let (url, registry, head_start) =
+            (self.url.clone(), self.front.standby.registry(), self.head_start.take());
+        let (mirror, start) = (
+            Mirror::new(set.tenure, self.is_awaited, position),
+            Start { set, url, registry, promised, head_start },
+        );
+        self.service = Some(Service::start(self.site.clone(), mirror, start, self.events.clone())?);
+        Ok(())
+    }
+
+    fn stop_serving(&mut self) -> anyhow::Result<()> {
+        let Some(service) = self.service.take() else { return Ok(()) };
+        self.route();
+        service.stop()?;
+        let position = directory::position(&self.site.args.data)?;
+        *lock(&self.front.standby.progress) = Progress { position, ..Progress::default() };
+        Ok(())
+    }
+
+    /// A feed begins once the log has been recovered.
+    fn start_feed(&mut self) -> std::io::Result<()> {
+        let Some(service) = self.service.as_ref().filter(|_| self.is_feed_due) else { return Ok(()) };
+        let Some(shared) = service.shared() else { return Ok(()) };
+        let (mirror, data, events) =
+            (service.mirror.clone(), self.site.args.data.clone(), self.events.clone());
+        self.is_feed_due = false;
+        self.copy("feed", move |id, ends| {
+            let outcome =
+                feed::run(&data, (&mirror, &shared), ends, Some(|| _ = events.send(Event::Level(id))));
+            mirror.set_held(false);
+            shared.sealable.notify_one();
+            outcome
+        })
+    }
+
+    fn follow(&mut self) -> std::io::Result<()> {
+        tracing::info!(position = self.member.word().position, "catching up with the active member");
+        self.head_start = None;
+        let (data, progress) = (self.site.args.data.clone(), self.front.standby.progress.clone());
+        self.copy("follower", move |_, ends| follower::run(&data, progress, ends))
+    }
+
+    fn copy(
+        &mut self,
+        name: &str,
+        work: impl FnOnce(u64, (Outbox, Receiver<Message>)) -> anyhow::Result<()> + Send + 'static,
+    ) -> std::io::Result<()> {
+        let link = self.link.as_mut().expect("copying begins only on a link");
+        let ends = (link.outbox.clone(), link.inbox.take().expect("a link carries one feed at most"));
+        let (id, events) = (link.id, self.events.clone());
+        let work = move || {
+            let error = work(id, ends).err().unwrap_or_else(|| anyhow!("the link was closed"));
+            let _ = events.send(Event::LinkFailed(id, error));
+        };
+        self.copying = Some(thread::Builder::new().name(name.into()).spawn(work)?);
+        Ok(())
+    }
+
+    fn lose_link(&mut self, why: &anyhow::Error) -> anyhow::Result<()> {
+        if self.member.partner().is_some() {
+            tracing::warn!(error = format!("{why:#}"), "the link to the partner went down");
+        }
+        self.close_link()?;
+        self.note_position();
+        self.watchdog.handle_link_down(now_ms(), &mut self.member);
+        self.carry_out()
+    }
+
+    fn close_link(&mut self) -> anyhow::Result<()> {
+        (self.link, self.is_feed_due) = (None, false);
+        if let Some(copying) = self.copying.take() {
+            copying.join().expect("copying does not panic");
+            if self.service.is_none() {
+                lock(&self.front.standby.progress).position = directory::position(&self.site.args.data)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the front where requests go.
+    fn route(&mut self) {
+        let (own, partner) = (self.member.word(), self.member.partner());
+        let can_answer = !self.is_awaited || own.role == Role::Active(Feed::Level);
+        let way_in = self.service.as_ref().and_then(Service::way_in).filter(|_| can_answer);
+        let has_active_partner =
+            self.service.is_none() && partner.is_some_and(|it| matches!(it.role, Role::Active(_)));
+        let old = self.front.route.borrow().clone();
+        let new = match (old, way_in) {
+            (Route::Own(_), Some(_)) => return,
+            (_, Some(own)) => Route::Own(own),
+            (Route::Partner(_), None) if has_active_partner => return,
+            (_, None) if has_active_partner => {
+                Route::Partner(Arc::new(Forwarder::new(self.front.partner.clone())))
+            }
+            (Route::Hold(since), None) if since.elapsed() < HOLD => return,
+            (Route::Hold(_), None) => return self.service.iter_mut().for_each(Service::abandon_requests),
+            (_, None) => Route::Hold(Instant::now()),
+        };
+        self.front.route.send_replace(new);
+    }
+}

@@ -1,0 +1,220 @@
+//! A member's connections: to its partner, and to each coordinator. They only pass messages to and from the driver.
+
+use std::sync::{Arc, mpsc as blocking};
+use std::time::Duration;
+
+use anyhow::Context;
+use prometheus_client::registry::Registry;
+use safezone_net::link::{Channel, Dialer, Hello, Incoming, LinkError, Listener, Role, Traffic};
+use safezone_protocol::pair::{Ask, Beat, MemberId, ToMember};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::AbortHandle;
+use tokio::time::sleep;
+
+use super::driver::{Event, Events};
+use super::forward;
+use super::front::Front;
+use super::message::Message;
+use crate::engine::Setting;
+
+const REDIAL_PARTNER: Duration = Duration::from_millis(20);
+const REDIAL_COORDINATOR_MS: std::ops::Range<u64> = 100..300;
+
+/// What a message may hold beside a request's body. The largest is an answer with the sums of every key.
+const SPARE_BYTES: usize = 128 << 20;
+const MAX_ANNOUNCEMENT_BYTES: usize = 1024;
+
+pub type Outbox = mpsc::UnboundedSender<Message>;
+pub type PartnerChannel = Channel<Message, Message>;
+
+/// Makes connections to the partner.
+pub struct Partner {
+    dialer: Dialer,
+    max_bytes: usize,
+}
+
+impl Partner {
+    pub async fn dial(&self) -> Result<PartnerChannel, LinkError> {
+        self.dialer.open_to_partner(self.max_bytes).await
+    }
+}
+
+/// A member's connections, before any is made.
+pub struct Connections {
+    site: Arc<Setting>,
+    hello: Hello,
+    traffic: Traffic,
+    pub partner: Arc<Partner>,
+}
+
+impl Connections {
+    pub fn new(site: &Arc<Setting>, member: MemberId, url: &str) -> anyhow::Result<Self> {
+        let hello = Hello { member: Some(member), ..site.args.hello(url, None, None) };
+        // The site's own metrics of traffic are those of its reports.
+        let traffic = Traffic::register(&mut Registry::default());
+        let address = site.args.pair.partner.as_ref().context("--member needs --partner")?;
+        let dialer = Dialer::new(&site.security, address, hello.clone(), &traffic);
+        let partner = Arc::new(Partner { dialer, max_bytes: site.args.limits().max_bytes + SPARE_BYTES });
+        Ok(Self { site: site.clone(), hello, traffic, partner })
+    }
+
+    /// Listens and dials from now on. What is put into the result is sent to every coordinator that is linked.
+    pub fn start(
+        self,
+        events: &Events,
+        front: &Arc<Front>,
+        parsers: Handle,
+    ) -> anyhow::Result<watch::Sender<Option<Ask>>> {
+        let Self { site, hello, traffic, partner } = self;
+        let address = site.args.pair.pair_listen.context("--member needs --pair-listen")?;
+        let mut listener = Listener::bind(address, &site.security, &traffic)?;
+        let asks = watch::Sender::new(None);
+        for (nth, address) in site.args.coordinators.iter().enumerate() {
+            let dialer = Dialer::new(&site.security, address, hello.clone(), &traffic);
+            site.runtime.spawn(keep_coordinator(nth, dialer, asks.subscribe(), events.clone()));
+        }
+        if hello.member == Some(MemberId::A) {
+            site.runtime.spawn(keep_partner(partner.clone(), events.clone()));
+        }
+        let (events, front) = (events.clone(), front.clone());
+        site.runtime.spawn(async move {
+            loop {
+                let incoming = listener.accept().await;
+                parsers.spawn(greet(
+                    incoming,
+                    hello.clone(),
+                    partner.max_bytes,
+                    events.clone(),
+                    front.clone(),
+                ));
+            }
+        });
+        Ok(asks)
+    }
+}
+
+/// With credentials, the listener has checked the name against the certificate.
+async fn greet(incoming: Incoming, own: Hello, max_bytes: usize, events: Events, front: Arc<Front>) {
+    let Hello { role, name, member, .. } = &incoming.hello;
+    if (*role, name, *member) != (Role::Site, &own.name, own.member.map(MemberId::other)) {
+        let why = format!(
+            "this is a member of the site {:?}; give its partner that --name, and the other --member",
+            own.name
+        );
+        return incoming.refuse(why).await;
+    }
+    let Ok(mut channel) = incoming.open(max_bytes).await else { return };
+    match channel.receiver.recv().await {
+        Ok(Message::Beat(beat)) => {
+            _ = events.send(Event::Connected(channel, Some(beat), oneshot::channel().0))
+        }
+        Ok(Message::Request(request)) => forward::serve(channel, request, &front).await,
+        _ => {}
+    }
+}
+
+async fn keep_partner(partner: Arc<Partner>, events: Events) {
+    let mut last_complaint = String::new();
+    loop {
+        match partner.dial().await.map_err(|error| error.to_string()) {
+            Ok(channel) => {
+                let (open, closed) = oneshot::channel();
+                let _ = events.send(Event::Connected(channel, None, open));
+                let _ = closed.await;
+                last_complaint.clear();
+            }
+            Err(error) if error != last_complaint => {
+                tracing::warn!(error, "cannot reach the partner; will keep trying");
+                last_complaint = error;
+            }
+            Err(_) => {}
+        }
+        sleep(REDIAL_PARTNER).await;
+    }
+}
+
+async fn keep_coordinator(
+    nth: usize,
+    dialer: Dialer,
+    mut asks: watch::Receiver<Option<Ask>>,
+    events: Events,
+) {
+    loop {
+        if let Ok(Channel { mut sender, mut receiver }) =
+            dialer.open::<Ask, ToMember>(MAX_ANNOUNCEMENT_BYTES).await
+        {
+            asks.mark_unchanged();
+            let sending = async {
+                while asks.changed().await.is_ok() {
+                    let Some(ask) = *asks.borrow_and_update() else { continue };
+                    sender.send(&ask).await?;
+                }
+                Ok::<_, LinkError>(())
+            };
+            let receiving = async {
+                while let Ok(message) = receiver.recv().await {
+                    let _ = events.send(Event::Coordinator(nth, Some(message)));
+                }
+            };
+            tokio::select! {
+                _ = sending => {}
+                () = receiving => {}
+            }
+            let _ = events.send(Event::Coordinator(nth, None));
+        }
+        sleep(Duration::from_millis(rand::random_range(REDIAL_COORDINATOR_MS))).await;
+    }
+}
+
+/// The pair's link, while it is up. Dropping it closes the connection.
+pub struct Link {
+    pub id: u64,
+    pub outbox: Outbox,
+    /// All that comes but beats, until a feed or a follower takes it.
+    pub inbox: Option<blocking::Receiver<Message>>,
+    task: AbortHandle,
+    _open: oneshot::Sender<()>,
+}
+
+impl Link {
+    pub fn start(
+        id: u64,
+        channel: PartnerChannel,
+        open: oneshot::Sender<()>,
+        events: Events,
+        runtime: &Handle,
+    ) -> Self {
+        let (Channel { mut sender, mut receiver }, (outbox, mut queued)) =
+            (channel, mpsc::unbounded_channel());
+        let (arrived, inbox) = blocking::channel();
+        let task = runtime.spawn(async move {
+            let sending = async {
+                while let Some(message) = queued.recv().await {
+                    sender.send(&message).await?;
+                }
+                Ok(())
+            };
+            let receiving = async {
+                let on_beat = |beat: Beat| events.send(Event::Beat(id, beat)).is_ok();
+                while match receiver.recv().await? {
+                    Message::Beat(beat) => on_beat(beat),
+                    message => arrived.send(message).is_ok(),
+                } {}
+                Ok(())
+            };
+            let outcome = tokio::select! {
+                outcome = sending => outcome,
+                outcome = receiving => outcome,
+            };
+            let _ = events.send(Event::LinkFailed(id, outcome.err().unwrap_or(LinkError::Closed).into()));
+        });
+        Self { id, outbox, inbox: Some(inbox), task: task.abort_handle(), _open: open }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}

@@ -1,0 +1,94 @@
+//! What the members say to each other. Fields and variants are only ever appended.
+
+use bytes::Bytes;
+use safezone_protocol::Tick;
+use safezone_protocol::pair::Beat;
+use serde::{Deserialize, Serialize};
+
+use crate::log::Place;
+
+/// A connection that begins with a beat is the pair's link. Any other carries one request at a time.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    Beat(Beat),
+    /// The segments that a follower has as it begins.
+    Holdings(Vec<Held>),
+    /// The next is sent once this has its receipt.
+    Round(Round),
+    Receipt(Receipt),
+    Request(Request),
+    Answer(Answer),
+}
+
+/// A copy of a segment. One is a prefix of another if they have the same name and head.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub first: Place,
+    pub bytes: u64,
+    pub head: Vec<u8>,
+}
+
+/// Changes to the follower's directory, to be made in this order.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Round {
+    /// Segments, and the lengths to cut them down to.
+    pub cuts: Vec<(Place, u64)>,
+    /// Segments, the lengths that they have, and the bytes that follow.
+    pub appends: Vec<(Place, u64, Bytes)>,
+    /// With this the follower's log is complete, as of some instant at the active member.
+    pub end: Option<End>,
+    /// These are carried out in the background.
+    pub files: Vec<FileStep>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct End {
+    /// The last batch.
+    pub position: u64,
+    /// The state in JSON, unless it is as before. Segments that it has removed are removed.
+    pub state: Option<Bytes>,
+    /// The fleet's time. The receipt promises that the follower will stamp no batch with its tick or an earlier one.
+    pub unix_ms: u64,
+    /// The last sealed tick.
+    pub sealed: Tick,
+}
+
+/// A step toward a copy of a file beside the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FileStep {
+    /// The next bytes of whichever file is being sent.
+    Write(Bytes),
+    /// Those bytes replace the file of this name.
+    Finish(String),
+    Remove(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// How many [`FileStep`]s are done in all.
+    pub file_steps: u64,
+    /// The round has cut away batches up to this tick which had been acknowledged.
+    pub lost_through: Option<Tick>,
+}
+
+/// An HTTP request that came to the standby.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub method: String,
+    pub uri: String,
+    pub headers: Vec<(String, Bytes)>,
+    pub body: Bytes,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Given {
+        status: u16,
+        headers: Vec<(String, Bytes)>,
+        body: Bytes,
+    },
+    /// It has had no effect.
+    NotTaken,
+    /// It may have had one.
+    InDoubt,
+}

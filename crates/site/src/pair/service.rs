@@ -1,0 +1,138 @@
+//! One spell as the active member: an engine, from its recovery to its end.
+
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use prometheus_client::registry::Registry;
+use safezone_protocol::Tick;
+use safezone_protocol::pair::{Health, InSyncSet};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::directory;
+use super::driver::{Event, Events};
+use super::front::Own;
+use super::head_start::HeadStart;
+use crate::engine::Setting;
+use crate::lock;
+use crate::mirror::Mirror;
+use crate::shared::Shared;
+use crate::writer::Pairing;
+
+/// A write that takes longer has hung, and the partner should take over.
+const WRITE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// At a handover, input waits this long at most for the requests that are under way, and as long again for the last files.
+const DRAIN: Duration = Duration::from_millis(150);
+
+/// What a member brings to its spell.
+pub struct Start {
+    pub set: InSyncSet,
+    pub url: String,
+    pub registry: Registry,
+    pub promised: Option<Tick>,
+    pub head_start: Option<HeadStart>,
+}
+
+pub struct Service {
+    pub mirror: Arc<Mirror>,
+    engine: Arc<OnceLock<(Arc<Shared>, Router)>>,
+    requests: TaskTracker,
+    abandoned: CancellationToken,
+    /// Has the engine finish its requests, and then stop.
+    finishing: CancellationToken,
+    ended: CancellationToken,
+    thread: JoinHandle<anyhow::Result<()>>,
+}
+
+impl Service {
+    /// Sends [`Event::Changed`] once it takes requests, and again once it has ended.
+    pub fn start(site: Arc<Setting>, mirror: Mirror, start: Start, events: Events) -> std::io::Result<Self> {
+        let (mirror, opened, requests) = (Arc::new(mirror), Arc::new(OnceLock::new()), TaskTracker::new());
+        let finishing = CancellationToken::new();
+        let own = (mirror.clone(), opened.clone(), requests.clone(), finishing.clone());
+        let serve = move |events: &Events| {
+            let (mirror, opened, requests, finishing) = own;
+            let Start { set, url, registry, promised, head_start } = start;
+            let pairing =
+                Pairing { mirror: mirror.clone(), head_start: head_start.and_then(HeadStart::take) };
+            directory::prepare_to_serve(&site.args.data, set, promised)
+                .with_context(|| site.args.cannot_open())?;
+            let stopped = CancellationToken::new();
+            let engine = site.open(registry, Some(pairing))?.start(&url, stopped.clone())?;
+            opened.get_or_init(|| (engine.shared.clone(), engine.router.clone()));
+            let _ = events.send(Event::Changed);
+            site.runtime.block_on(stopped.run_until_cancelled(async {
+                finishing.cancelled().await;
+                requests.close();
+                let _ = tokio::time::timeout(DRAIN, requests.wait()).await;
+            }));
+            engine.stop().map(|()| mirror.drain(DRAIN))
+        };
+        let ended = CancellationToken::new();
+        let on_return = ended.clone().drop_guard();
+        let thread = thread::Builder::new().name("service".into()).spawn(move || {
+            let outcome = serve(&events);
+            drop(on_return);
+            let _ = events.send(Event::Changed);
+            outcome
+        })?;
+        Ok(Self {
+            mirror,
+            engine: opened,
+            requests,
+            abandoned: CancellationToken::new(),
+            finishing,
+            ended,
+            thread,
+        })
+    }
+
+    pub fn shared(&self) -> Option<Arc<Shared>> {
+        Some(self.engine.get()?.0.clone())
+    }
+
+    /// The way in, from when the log has been recovered until the engine is told to finish.
+    pub fn way_in(&self) -> Option<Own> {
+        let (_, router) = self.engine.get().filter(|_| !self.finishing.is_cancelled())?;
+        Some(Own {
+            router: router.clone(),
+            requests: self.requests.clone(),
+            abandoned: self.abandoned.clone(),
+        })
+    }
+
+    /// Closes the connections of the requests that are under way.
+    pub fn abandon_requests(&mut self) {
+        std::mem::take(&mut self.abandoned).cancel();
+    }
+
+    pub fn health(&self) -> Health {
+        let has_fault = self.engine.get().is_some_and(|(shared, _)| lock(&shared.fault).is_some());
+        match (has_fault || self.mirror.write_time() > WRITE_PATIENCE, self.mirror.is_unheard()) {
+            (true, _) => Health::DiskFailing,
+            (false, true) => Health::Unheard,
+            (false, false) => Health::Sound,
+        }
+    }
+
+    /// Has the engine answer its requests, save all, and stop.
+    pub fn finish(&self) {
+        self.finishing.cancel();
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.is_cancelled()
+    }
+
+    /// Acknowledges nothing more, and waits until the engine has let go of the directory.
+    pub fn stop(mut self) -> anyhow::Result<()> {
+        self.mirror.end();
+        self.abandon_requests();
+        self.finish();
+        self.thread.join().expect("an engine does not panic")
+    }
+}

@@ -1,0 +1,106 @@
+//! What a member answers by itself while it has no engine: whether it is ready, its metrics, and audits of its own copy.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use axum::Router;
+use axum::extract::Request;
+use axum::routing::post;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use safezone_net::Security;
+use safezone_net::http::ApiError;
+use safezone_protocol::pair::{Feed, Role, Word};
+use tokio::sync::Semaphore;
+
+use super::directory;
+use super::follower::Progress;
+use crate::audit::{Question, Testimony};
+use crate::http::audit::{self, Evidence};
+use crate::silent_keys::SilentKeysFile;
+use crate::{http, lock};
+
+pub struct StandbyApi {
+    data: PathBuf,
+    pub progress: Arc<Mutex<Progress>>,
+    /// This member's word and its partner's.
+    words: Mutex<(Option<Word>, Option<Word>)>,
+    is_active: Gauge,
+    members_in_sync: Gauge,
+}
+
+impl StandbyApi {
+    pub fn new(data: &Path) -> Self {
+        let (progress, words, is_active, members_in_sync) = Default::default();
+        Self { data: data.into(), progress, words, is_active, members_in_sync }
+    }
+
+    pub fn show(&self, own: Word, partner: Option<Word>) {
+        *lock(&self.words) = (Some(own), partner);
+        self.is_active.set(matches!(own.role, Role::Active(_)).into());
+        self.members_in_sync.set(own.saved.set.map_or(0, |set| 1 + i64::from(set.standby.is_some())));
+    }
+
+    /// A registry that has the pair's metrics.
+    pub fn registry(&self) -> Registry {
+        let mut registry = Registry::default();
+        let help = "Whether this member of a pair is the active one";
+        registry.register("safezone_site_pair_active", help, self.is_active.clone());
+        let help = "How many members hold every batch before it is acknowledged";
+        registry.register("safezone_site_pair_members_in_sync", help, self.members_in_sync.clone());
+        registry
+    }
+
+    pub fn router(self: &Arc<Self>, security: &Security) -> Router {
+        let (api, turns) = (self.clone(), Arc::new(Semaphore::new(1)));
+        let audit =
+            move |request: Request| audit::answer(turns, request, move |question| api.testify(question));
+        let api = self.clone();
+        let ready = move || api.is_standing_by().then_some(()).ok_or_else(|| api.trouble());
+        security.require_auditor(Router::new().route("/v1/audit", post(audit))).merge(http::operations(
+            security,
+            self.registry(),
+            ready,
+        ))
+    }
+
+    fn is_standing_by(&self) -> bool {
+        let (Some(own), Some(partner)) = *lock(&self.words) else { return false };
+        own.saved.is_in_sync() && !own.is_leaving && partner.role == Role::Active(Feed::Level)
+    }
+
+    /// Why this member is not ready, or takes no records.
+    pub fn trouble(&self) -> String {
+        let (Some(own), partner) = *lock(&self.words) else { return "this member is starting".into() };
+        let why = match (own.role, partner.map(|partner| partner.role)) {
+            _ if own.is_leaving => "is stopping",
+            (Role::Starting, _) => "is starting",
+            (_, Some(Role::Active(Feed::Level))) if !own.saved.is_in_sync() => {
+                "waits for a leader to add it to the pair"
+            }
+            (_, Some(Role::Active(_))) => {
+                "is catching up with its partner, or cannot forward to it; check --partner"
+            }
+            _ if own.saved.is_alone() => "is reading its log",
+            _ if own.saved.is_in_sync() => {
+                "has neither a partner that is in sync nor a leader to let it go on alone"
+            }
+            _ if own.saved.set.is_none() => "has an empty disk, and waits for its partner",
+            _ => {
+                "may lack acknowledged batches, and waits for its partner. If that is lost for good, run \
+                 `safezone sites accept-loss`"
+            }
+        };
+        format!("member {} {why}", own.saved.disk.member)
+    }
+
+    fn testify(&self, question: &Question) -> Result<Testimony, ApiError> {
+        if !lock(&self.words).0.is_some_and(|own| own.saved.is_whole) {
+            return Err(ApiError::unavailable(self.trouble()));
+        }
+        let (sealed, silent_keys) =
+            (lock(&self.progress).sealed, &Mutex::new(SilentKeysFile::load(&self.data)));
+        let evidence = Evidence { data: &self.data, sealed, is_running: false, silent_keys };
+        audit::testify(question, evidence, |ticks| Ok(directory::catalog(&self.data, ticks)?))
+    }
+}

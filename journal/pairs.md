@@ -1,0 +1,58 @@
+# A site of two machines
+
+A site was one process with one disk. With it killed, most of a site's requests failed for 50 s and nobody was paged, a lost disk lost acknowledged records, and every upgrade was an absence.
+[How a pair works](../docs/internals/pairs.md) has the rules that came out.
+
+## Choices
+
+| Choice | Instead of | Why |
+|---|---|---|
+| The standby keeps a copy of the data directory, and a takeover is an ordinary recovery that has been read ahead | A standby that applies each frame to a live window | One way to come to a state, which every crash test already covers. The price is the open segment, which is read at the takeover |
+| The sets are in the store's lineage record | A key of their own | They are committed, fenced and restored with the fleet, by code that exists |
+| Each member has a channel of its own to every coordinator | Asking on the site's uplink | A standby has no uplink, and a calm one sends nothing on this |
+| A random number in each segment's header | A generation on each frame | Two segments with one header differ only in length, so finding the fork reads no frame. A lone site's frames stay as they are |
+| The active member writes before it sends | Both at once | A killed process is then never behind its partner. The two syncs still overlap |
+| The promise to stamp no batch with a tick rides on the writer's rounds | A message of its own | No new wait |
+| The leader calls both members when it has to wait for the site | Beats from the standby to the leader | A calm pair costs what a lone site does |
+
+## Holes in the design
+
+Found on paper:
+
+- **An old disk whose saved set says "alone".** It would serve at once. A member that starts now hears a coordinator first, or waits a second.
+- **A backup with a divergent tail, under a disk's listed id.** So a disk gets a new id whenever it catches up from outside the set.
+- **An invitation must be on the active member's disk before it is asked for**, and the joiner must be waited for from then. Otherwise a restart forgets a member that the store lists.
+- **An announcement from before a restore can arrive after it.** Hence the promise that each member makes to the restored store, and the wait for both.
+- **Two lone disks can each claim a first set.** The store takes one, and the other disk is outside.
+- **A standby's horizon is 10 s ahead**, as after any crash, so a takeover would have stamped batches in the future. It starts from the promised tick.
+- **A repeated idempotency key** was answered from memory before the partner had the batch that was recovered.
+- **A segment could be removed from the copy** before the checkpoint that covers it had arrived.
+- **A stale replica's announcement** could block every invitation.
+
+Found by the model:
+
+- A power cut, and then a late drop of the partner, left the only listed member believing that it was not whole. Nobody could ever serve.
+- An invited member that came back on an old disk stayed whole although it was behind, and could take over without acknowledged batches.
+
+## The exhaustive check
+
+    PAIR_FAULTS=3 PAIR_DELAYS=0 cargo test --release -p safezone-protocol --test pair_model -- --nocapture
+
+| Start | Faults | Messages | States |
+|---|--:|---|--:|
+| in sync | 1 | in every order | 122,897 |
+| in sync | 3 | in order, with each fault at any moment | 2,801,287 |
+| two empty disks | 2 | the same | 699,700 |
+| a lone site's disk and an empty one | 2 | the same | 799,696 |
+
+The first version had 169,220 states with no fault at all. Taking the timers out of the member, into a watchdog whose suspicions the model raises at any moment, is what made it small.
+
+## What is left
+
+- A member that starts on an old disk while its partner is down is caught only by the position that the site last reported.
+- Damage in the middle of the active member's log is copied over the standby's good copy, and nothing reads the standby's closed segments again for rot.
+- A member must reach the leader itself. No replica relays what it asks.
+- If a store is restored while no member serves, and no coordinator notices, the pair cannot change its members.
+- A standby that is ahead after both have lost power answers 503 until a coordinator leads.
+- Over a round trip of 200 ms to the leader, a failover for a pause may outlast the deadline of a cut.
+- Turning a lone site into a pair restarts its process once.
