@@ -115,7 +115,7 @@ impl Ranking {
     fn limit_at(&self, bar: f64) -> Option<Limit> {
         let slack = NEARLY_ZERO + if self.goal == Goal::Across { 0.0 } else { ROUNDING * bar.abs() };
         let limit = self.condition.limit;
-        bar.is_finite().then(|| limit.at(sign(limit) * (bar + slack)))
+        (bar + slack).is_finite().then(|| limit.at(sign(limit) * (bar + slack)))
     }
 }
 

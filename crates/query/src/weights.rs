@@ -13,6 +13,9 @@ const NUDGE: f64 = 1e-4;
 /// A nudge is made smaller while it moves the value by more than this part of it.
 const MOST_MOVE: f64 = 1e-3;
 
+/// With this, the score of any sums is far from overflowing.
+const MOST_WEIGHT: f64 = 1e200;
+
 /// One factor for each of a rule's sums.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Weights(Vec<f64>);
@@ -44,7 +47,8 @@ impl Weights {
     /// negated for a limit that fires below.
     pub fn of_totals(condition: &Condition) -> Option<(Self, f64)> {
         let Statistic::Totals { decimals, formula, .. } = &condition.statistic else { return None };
-        let terms = linear(formula, decimals).filter(|terms| terms.iter().all(|it| it.is_finite()))?;
+        let terms =
+            linear(formula, decimals).filter(|terms| terms.iter().all(|it| it.abs() < MOST_WEIGHT))?;
         let Self(mut weights) = Self::toward(condition.limit, terms);
         weights.pop().map(|constant| (Self(weights), constant))
     }
