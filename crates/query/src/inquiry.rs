@@ -185,7 +185,7 @@ impl Inquiry {
         match self.round {
             1 => return Some(guess),
             // No bar is known until some rows are complete.
-            2 if !has_bar => return (scores.len() > self.last.scores.len()).then_some(guess),
+            2 if !has_bar => return (is_scored && self.last.scores.len() == 1).then_some(guess),
             _ if !has_bar => return Some(guess),
             _ => {}
         }
@@ -215,7 +215,7 @@ impl Inquiry {
         let least_records = self.ranking.condition.min_records / self.sites.len().max(1) as u64;
         let mut best = [Best::new(count), Best::new(count)];
         for (index, Standing { sums, .. }) in doubt.rows.iter().enumerate() {
-            if let [(_, scorer), _] = scores {
+            if let [(_, scorer), _, ..] = scores {
                 best[0].offer((scorer.of(sums), 0.0), index);
             } else {
                 best[0].offer((promise.pull(sums), 0.0), index);

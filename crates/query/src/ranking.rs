@@ -30,6 +30,8 @@ pub(crate) struct Ranking {
     pub condition: Condition,
     /// If a rank is linear in the sums: its weights, and the rank of a row with no records.
     linear: Option<(Weights, f64)>,
+    /// That of all rows together, once it is known.
+    usual_rank: Option<f64>,
 }
 
 impl Ranking {
@@ -38,11 +40,12 @@ impl Ranking {
             Goal::Pushing(_) => Weights::fixed(&condition).map(|weights| (weights, 0.0)),
             Goal::Top(_) | Goal::Across => Weights::of_totals(&condition),
         };
-        Self { goal, condition, linear }
+        Self { goal, condition, linear, usual_rank: None }
     }
 
     /// Takes in the sums of all rows, which the weights of some statistics depend on.
     pub fn settle(&mut self, total: &[i128]) {
+        self.usual_rank = self.rank(total);
         if let (Goal::Pushing(_), None) = (self.goal, &self.linear) {
             self.linear = Some((Weights::at(&self.condition, total), 0.0));
         }
@@ -76,13 +79,27 @@ impl Ranking {
             None => self.limit_at(bar).map(Score::Outside),
         };
         let ready = |score: Score| score.scorer(&self.condition).map(|scorer| (score, scorer));
-        first.into_iter().chain([Score::Records]).filter_map(ready).collect()
+        first.into_iter().chain(self.excess(bar)).chain([Score::Records]).filter_map(ready).collect()
+    }
+
+    /// Say that the bar is an error ratio of 0.5, and a row needs 1,000 records. It then has 450 errors beyond a ratio of 0.05.
+    /// That rules out the many rows with one failed request at a site, which the zone cannot.
+    fn excess(&self, bar: f64) -> Option<Score> {
+        let Condition { statistic: Statistic::Mean { .. }, min_records: 2.., limit } = self.condition else {
+            return None;
+        };
+        let usual = self.usual_rank.filter(|usual| self.linear.is_none() && *usual < bar)?;
+        Some(Score::Excess(limit.at(sign(limit) * (usual + (bar - usual) / 10.0))))
     }
 
     /// A row whose score is no more than this does not beat the bar.
     pub fn need(&self, (score, scorer): &(Score, Scorer), bar: f64) -> f64 {
         match (score, scorer) {
             (Score::Records, _) => self.condition.min_records as f64 - 0.5,
+            (Score::Excess(own), _) => match bar - sign(*own) * own.threshold() {
+                each @ 0.0.. => each * self.condition.min_records as f64,
+                _ => f64::NEG_INFINITY,
+            },
             // The bar falls if a site is given up, and a zone says nothing of a stricter limit than its own.
             (Score::Outside(own), Scorer::Outside(zone)) => match self.limit_at(bar) {
                 Some(now) if !now.is_across(own.threshold()) => {

@@ -13,6 +13,8 @@ pub(crate) enum Score {
     Linear(Weights),
     /// How far a row is outside the zone that proves a value not to be across this limit.
     Outside(Limit),
+    /// A mean's sum, less what this limit allows its records.
+    Excess(Limit),
     Records,
 }
 
@@ -31,6 +33,9 @@ impl Score {
             Self::Outside(limit) => Scorer::Outside(
                 Condition { limit: *limit, min_records: 0, ..condition.clone() }.default_zone()?,
             ),
+            Self::Excess(limit) => {
+                Scorer::Linear(Weights::fixed(&Condition { limit: *limit, ..condition.clone() })?)
+            }
             Self::Records => Scorer::Linear(Weights::of_records(condition)),
         })
     }

@@ -12,7 +12,7 @@ use crate::score::{Score, Scorer};
 pub(crate) type RowKey = (usize, GroupKey);
 
 /// There are never more scores at once.
-const SCORES: usize = 2;
+const SCORES: usize = 3;
 
 /// What one site has said.
 #[derive(Debug)]

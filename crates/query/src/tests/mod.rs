@@ -247,6 +247,19 @@ fn rows_that_only_equal_the_last_leave_the_top_proved() {
 }
 
 #[test]
+fn single_failures_at_each_site_are_ruled_out_by_the_records_that_a_row_needs() {
+    let site = |site: usize| {
+        let noise = (0..5000).map(move |nth| (format!("once-{site}-{nth}"), vec![1, 1]));
+        let healthy = (0..5000).map(|nth| (format!("fine-{nth}"), vec![1000, 0]));
+        noise.chain(healthy).chain([("failing".into(), vec![100, 40])]).collect()
+    };
+    let setting = Setting { goal: Goal::Top(1), budget: 5000, ..pushing(1) };
+    let rule = condition(&format!("{ERRORS}, min_records = 100"));
+    let (outcome, _) = inquire(&rule, &Vec::from_iter((0..8).map(site)), setting);
+    assert_eq!((names(&outcome), outcome.is_proved), (vec!["failing"], true));
+}
+
+#[test]
 fn rows_at_a_limit_of_zero_need_not_be_sent() {
     let site: Records = (0..30_000).map(|nth| (format!("key-{nth}"), vec![3, i128::from(nth < 5)])).collect();
     let setting = Setting { goal: Goal::Across, budget: 5000, ..pushing(1) };

@@ -2,6 +2,7 @@
 //!
 //! `cargo test --release -p safezone-query scale -- --ignored --nocapture`
 //!
+//! With `ONLY`, it runs the cases whose rules have that text.
 //! A stand-in draws its rows anew at each pass, since one machine cannot hold them all. So this says nothing of a site's time.
 
 use std::sync::LazyLock;
@@ -139,9 +140,12 @@ fn eight_hundred_sites_with_a_million_customers() {
     let cases = [
         (Goal::Top(10), "value = 'sum(x)', above = 0", 5000),
         (Goal::Top(10), "value = 'mean(x)', above = 0, min_records = 1000", 5000),
+        (Goal::Top(10), "value = 'mean(x)', above = 0, min_records = 10_000", 5000),
+        (Goal::Across, "value = 'mean(x)', above = 0.04, min_records = 100_000", (16 << 20) / SITES),
         (Goal::Across, "value = 'mean(x)', above = 0.04, min_records = 1000", (16 << 20) / SITES),
     ];
-    for (goal, rule, budget) in cases {
+    let only = std::env::var("ONLY").unwrap_or_default();
+    for (goal, rule, budget) in cases.into_iter().filter(|(_, rule, _)| rule.contains(&only)) {
         let condition = condition(rule);
         let (outcome, rounds, bytes, took) = inquire(goal, &condition, budget);
         let values = truth.iter().filter_map(|sums| condition.judge(sums).value());
