@@ -227,6 +227,12 @@ fn the_highest_ratio_is_found_although_it_leads_at_no_site() {
     let setting = Setting { goal: Goal::Top(1), ..pushing(1) };
     let (outcome, _) = inquire(&condition(ERRORS), &Vec::from_iter((0..4).map(site)), setting);
     assert_eq!((names(&outcome), outcome.is_proved), (vec!["steady"], true));
+
+    // The bar falls with a site that is given up just as the others have been ruled out by its row.
+    let mut sites: Vec<Records> = (0..4).map(site).collect();
+    sites[0].push(("lost".into(), vec![1000, 990]));
+    let (outcome, _) = inquire(&condition(ERRORS), &sites, Setting { dies_in: 3, ..setting });
+    assert_eq!((names(&outcome), outcome.is_proved), (vec!["steady"], true));
 }
 
 #[test]
