@@ -8,6 +8,9 @@ const GIVE_UP_MS = 6000;
 const CHECK_EVERY_MS = 100;
 const RETRY_MS = 3000;
 
+/** As long as the leader may take to ask the sites. */
+export const QUERY_PATIENCE_MS = 40_000;
+
 /** The page's address, under any prefix that a proxy gives it. It has no password, with which a browser would refuse to call. */
 export const homeUrl = () => new URL(".", location.origin + location.pathname).href.replace(/\/$/, "");
 

@@ -10,13 +10,14 @@ import { count, moment, timeZone } from "./format.js";
 import { IncidentsView } from "./incidents/history.js";
 import { Overview, headline } from "./overview.js";
 import { Notice, Shape } from "./parts.js";
+import { QueryView } from "./query/view.js";
 import { groupQuery, useRoute } from "./routes.js";
 import { GroupView } from "./rule/group.js";
 import { RuleView } from "./rule/view.js";
 import { judge, sitesIn } from "./rules.js";
 
 /** The tab that each view belongs to, unless that is the rules'. */
-const TABS = { incidents: "incidents", fleet: "fleet", sites: "fleet", changes: "changes" };
+const TABS = { incidents: "incidents", fleet: "fleet", sites: "fleet", changes: "changes", query: "query" };
 
 function App() {
   const main = useRef();
@@ -42,6 +43,7 @@ function App() {
         <a href="#/fleet" aria-current=${mark("fleet")}>
           Fleet${missing > 0 && html`<span class="pill">${missing}<span> missing</span></span>`}
         </a>
+        <a href="#/query" aria-current=${mark("query")}>Ask</a>
         <a href="#/changes" aria-current=${mark("changes")}>Changes</a>
       </nav>
       <span class="contact">
@@ -67,6 +69,7 @@ function View({ route: { view, name, epoch, group }, rules, answer, inContact })
   if (view === "sites") return html`<${SiteView} key=${name} name=${name} ...${known} />`;
   if (view === "incidents") return html`<${IncidentsView} ...${known} />`;
   if (view === "changes") return html`<${EditsView} />`;
+  if (view === "query") return html`<${QueryView} key=${group?.rule} rule=${rules.find((it) => it.name === group?.rule)} />`;
   if (view !== "rules") return html`<${Overview} ...${known} />`;
   const rule = rules.find((rule) => rule.name === name);
   if (!rule) return html`<p class="empty">No running rule has that name. <a href="#/">See all rules.</a></p>`;

@@ -73,6 +73,9 @@ export const Search = ({ label, text, onText, onEnter = (input) => input.blur() 
     onInput=${(event) => onText(event.target.value)} onKeyDown=${(event) => event.key === "Enter" && onEnter(event.target)} />
 `;
 
+/** A word of a command, as a shell needs it. */
+export const quoted = (word) => (/^[\w.,:=/-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
+
 /** A command that reaches the coordinator which served this page. */
 export function Command({ words }) {
   const url = homeUrl().replaceAll("'", "%27");

@@ -27,12 +27,13 @@ export function Definition({ rule }) {
   `;
 }
 
-export function Fires({ rule: { condition, for_ms, recover_at, keep_firing_for_ms, min_records } }) {
+export function Fires({ rule: { name, condition, for_ms, recover_at, keep_firing_for_ms, min_records } }) {
   const terms = [
     for_ms > 0 ? `for ${duration(for_ms)}` : "at once",
     min_records > 1 && `needs ${plain(min_records)} records`,
     recover_at !== null && `recovers at ${plain(recover_at, 6)}`,
     keep_firing_for_ms > 0 && `keeps firing for ${duration(keep_firing_for_ms)}`,
   ];
-  return html`<${Fact} name="Fires" note=${terms.filter(Boolean).join("; ")}>${condition}<//>`;
+  const note = html`${terms.filter(Boolean).join("; ")} · <a href="#/query?${new URLSearchParams({ rule: name })}">Try another limit</a>`;
+  return html`<${Fact} name="Fires" note=${note}>${condition}<//>`;
 }

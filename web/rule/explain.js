@@ -1,20 +1,15 @@
 // Why the value is what it is: the window, split by the fields that on-call picks. The sites are asked only at a click.
 
 import { html, useEffect, useRef, useState } from "../vendor/preact-htm.js";
-import { post, useAnswer } from "../api.js";
-import { clock, count, duration, endOfTickMs, number, plain, printable, TICK_MS } from "../format.js";
-import { Absent, Card, Command, Notice, SiteNames, joined } from "../parts.js";
+import { QUERY_PATIENCE_MS, post, useAnswer } from "../api.js";
+import { count, number, plain, printable } from "../format.js";
+import { Absent, Card, Command, joined, quoted } from "../parts.js";
+import { Covers, LeftOut } from "../query/answers.js";
 import { useKept } from "../routes.js";
 import { rulePath } from "../rules.js";
 
-/** As long as the leader may take. */
-const PATIENCE_MS = 25_000;
-const NAMED_PROBLEMS = 5;
 /** The rows of a first answer, and the most that may be asked for. */
 const [FIRST_ROWS, ROWS_MAX] = [10, 1000];
-
-/** @param {string} word */
-const quoted = (word) => (/^[\w.,:=/-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
 
 export function ExplainCard({ rule, group }) {
   const path = `${rulePath(rule.name)}/explain`;
@@ -30,7 +25,7 @@ export function ExplainCard({ rule, group }) {
   const toggle = (name) => setPicked(by.includes(name) ? by.filter((it) => it !== name) : [...by, name]);
   const ask = async (event, top = FIRST_ROWS) => {
     event.preventDefault();
-    const asking = (latest.current = post(path, { group, by, top }, PATIENCE_MS));
+    const asking = (latest.current = post(path, { group, by, top }, QUERY_PATIENCE_MS));
     setState({ isAsking: true });
     const outcome = await asking.then(
       (data) => ({ data }),
@@ -54,7 +49,7 @@ export function ExplainCard({ rule, group }) {
 }
 
 function Explanation({ answer, rule, onMore }) {
-  const { rows, by, tick, missing_sites: missing, excluded_sites: excluded, cut_short_at_tick: first } = answer;
+  const { rows, by } = answer;
   const value = (it) => (it === null ? "—" : number(it, rule.limit));
   const cell = (values) => (name) =>
     html`<span><small>${name}</small> <bdi>${values[name] === null ? html`<i>none</i>` : printable(values[name])}</bdi></span>`;
@@ -67,18 +62,9 @@ function Explanation({ answer, rule, onMore }) {
     </tr>
   `;
   const unlisted = answer.records - rows.reduce((records, it) => records + it.records, 0);
-  const problem = ({ site, detail }) => html`<p>${site}: ${detail}.</p>`;
   const words = ["explain", rule.name, ...Object.entries(answer.group).map((it) => it.join("=")), "--by", by.join(","), ...(rows.length > FIRST_ROWS ? ["--top", `${rows.length}`] : [])];
   return html`
-    ${
-      missing.length + answer.problems.length > 0 &&
-      html`
-      <${Notice} look="UNCERTAIN" title="Some records are left out">
-        ${missing.length > 0 && html`<p>No answer from <${SiteNames} names=${missing} />.</p>`}
-        ${answer.problems.slice(0, NAMED_PROBLEMS).map(problem)}
-      <//>
-    `
-    }
+    <${LeftOut} answer=${answer} />
     <table class="explained">
       <thead><tr><th></th><th>Records</th><th>Value</th><th>Without them</th></tr></thead>
       <tbody>${rows.map(row)}</tbody>
@@ -93,12 +79,10 @@ function Explanation({ answer, rule, onMore }) {
       </p>
     `
     }
-    <p class="note">
-      At ${clock(endOfTickMs(tick))}, from ${count(answer.sites, "site")}. The rows that do most to take the value past its limit come first.
-      ${first !== null && ` Only the last ${duration((tick + 1 - first) * TICK_MS)} count, as the logs do not reach over the window.`}
+    <${Covers} answer=${answer}>
+      The rows that do most to take the value past its limit come first.
       ${!answer.proved && ` Each row is exact, but ${answer.proved_rows} of them are proved to be the top ones, and no more.`}
-      ${excluded.length > 0 && html` Away for maintenance: <${SiteNames} names=${excluded} />.`}
-    </p>
+    <//>
     <p class="note"><${Command} words=${words.map(quoted).join(" ")} /></p>
   `;
 }

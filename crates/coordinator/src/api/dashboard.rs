@@ -43,6 +43,9 @@ const FILES: &[(&str, &str)] = files![
     "overview.js",
     "parts.js",
     "plot.js",
+    "query/answers.js",
+    "query/form.js",
+    "query/view.js",
     "routes.js",
     "rule/chart.js",
     "rule/cut.js",
@@ -59,6 +62,7 @@ const FILES: &[(&str, &str)] = files![
     "style/base.css",
     "style/fleet.css",
     "style/overview.css",
+    "style/query.css",
     "style/rule.css",
     "vendor/preact-htm.js",
 ];

@@ -9,6 +9,7 @@ mod incidents;
 mod lost_sites;
 mod on_call;
 mod own_limits;
+mod query;
 mod secured;
 mod storm;
 mod truth;
