@@ -7,9 +7,11 @@ use std::time::Duration;
 use safezone_net::link::{Dialer, Hello};
 use safezone_net::{Security, now};
 use safezone_protocol::clock::{Clock, SiteClock};
+use safezone_protocol::message::lookup::{self, Found, Lookup, Opaque};
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::site::{Boot, Output, Site};
 use safezone_protocol::{CoordinatorId, LogId, Span, Term, Tick};
+use safezone_query::{Answer, Plan, Question, Table, Witness};
 use safezone_rules::RuleSet;
 use safezone_site::window::Window;
 use tokio::sync::mpsc;
@@ -43,12 +45,26 @@ pub async fn run(
         }
         source.pane(played, pane);
     };
-    play(index, traffic.rules().clone(), start, coordinators, fill).await;
+    play(index, traffic.rules().clone(), start, coordinators, fill, Site::look_up).await;
 }
 
 /// Plays a site that never has a record, until it is dropped. That is enough to give a test a fleet of full size.
 pub async fn idle(index: usize, rules: Arc<RuleSet>, coordinators: Vec<String>) {
-    play(index, rules, now().tick(), coordinators, |_, _, _| {}).await;
+    play(index, rules, now().tick(), coordinators, |_, _, _| {}, look_up_no_records).await;
+}
+
+/// It also answers a query, with no rows.
+fn look_up_no_records(site: &Site, lookup: &Lookup) -> Found {
+    let no_rows = || {
+        let lookup::Question::Explain(question) = &lookup.question else { return None };
+        let Question::Begin(scope, request) = Question::decode(&question.0)? else { return None };
+        let condition = Plan::new(*scope).ok()?.condition;
+        let (mut witness, summary) =
+            Witness::new(Box::new(Table::new(condition.dims(), 0)), condition, false);
+        let answer = Answer::Begun(summary, witness.answer(&request)?);
+        Some(Found { id: lookup.id, answer: lookup::Answer::Explain(Opaque(answer.encode())) })
+    };
+    no_rows().unwrap_or_else(|| site.look_up(lookup))
 }
 
 /// `fill` writes a tick's pane, given how many ticks came before it and how many milliseconds ago it ended.
@@ -58,6 +74,7 @@ async fn play(
     start: Tick,
     coordinators: Vec<String>,
     mut fill: impl FnMut(u64, u64, &mut [i128]),
+    look_up: fn(&Site, &Lookup) -> Found,
 ) {
     let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
     let hello = Hello::site(site_name(index), "");
@@ -94,7 +111,7 @@ async fn play(
         }
         match event.take() {
             Some((CoordinatorId(from), Event::Message(ToSite::Lookup(lookup)))) => {
-                let found = FromSite::Found(site.look_up(&lookup));
+                let found = FromSite::Found(look_up(&site, &lookup));
                 outboxes[usize::from(from)].take_if(|link| link.try_send(found).is_err());
             }
             Some((from, Event::Message(message))) => site.handle_message(now(), from, message),
