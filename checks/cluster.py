@@ -17,8 +17,10 @@ class Node:
     def __init__(self, entry, directory):
         self.role, self.name, self.url, self.argv = (entry[key] for key in ("role", "name", "url", "argv"))
         self.pid, self.data = entry["pid"], Path(entry["data"])
-        self.old_disk = directory / f"{self.name}.old"
-        self.log_path = directory / f"{self.name}.restarts.log"
+        self.member = entry.get("member")
+        own_name = f"{self.name}-{self.member}" if self.member else self.name
+        self.old_disk = directory / f"{own_name}.old"
+        self.log_path = directory / f"{own_name}.restarts.log"
         self.child, self.environment = None, dict(os.environ)
 
     def signal(self, number):

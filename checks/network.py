@@ -15,16 +15,17 @@ class Network:
         """Restarts every site and coordinator with a relay's address in place of each one that it dials."""
         owners = {flag_of(node, "--link"): node for node in cluster.coordinators}
         owners |= {ADDRESS.search(node.url)[0]: node for node in cluster.etcd}
+        owners |= {flag_of(node, "--pair-listen"): node for node in cluster.sites if node.member}
         self.links, relays = [], []
         nodes = cluster.coordinators + cluster.sites
         for node in nodes:
             for index, (flag, value) in enumerate(zip(node.argv, node.argv[1:]), 1):
-                address = ADDRESS.search(value) if flag in ("--coordinator", "--peer", "--etcd") else None
+                address = ADDRESS.search(value) if flag in ("--coordinator", "--peer", "--etcd", "--partner") else None
                 if address and owners[address[0]] is not node:
                     listener = socket.create_server(("127.0.0.1", 0))
                     node.argv[index] = value.replace(address[0], f"127.0.0.1:{listener.getsockname()[1]}", 1)
                     self.links.append((node, owners[address[0]]))
-                    relays.append((listener, int(address[1]), random.uniform(*ONE_WAY_MS) / 1000 if node.role == "site" else 0))
+                    relays.append((listener, int(address[1]), random.uniform(*ONE_WAY_MS) / 1000 if flag == "--coordinator" else 0))
         self.is_cut = multiprocessing.Array("b", len(relays), lock=False)
         multiprocessing.Process(target=lambda: asyncio.run(self.serve(relays)), daemon=True).start()
         cluster.restart(nodes)
