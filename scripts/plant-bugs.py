@@ -39,12 +39,13 @@ def planted_files(bugs):
     """Returns the new contents of each file that has a bug in it, by its path in the repository."""
     texts, stale = {}, []
     for name, bug in bugs.items():
-        for file, old, new in bug["edits"]:
+        for file, old, new, *context in bug["edits"]:
+            before = "".join(context)
             path = Path("crates", file)
             text = texts.get(path) or ((ROOT / path).read_text() if (ROOT / path).exists() else "")
-            if text.count(old) != 1:
-                stale.append(f"{name}: {path} has {old!r} {text.count(old)} times, and should have it once.")
-            texts[path] = text.replace(old, switched(name, old, new))
+            if text.count(before + old) != 1:
+                stale.append(f"{name}: {path} has {before + old!r} {text.count(before + old)} times, and should have it once.")
+            texts[path] = text.replace(before + old, before + switched(name, old, new))
     if stale:
         sys.exit("\n".join([*stale, "Bring scripts/planted-bugs.toml up to date."]))
     return {path: text.encode() for path, text in texts.items()}
