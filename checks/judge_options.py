@@ -229,7 +229,6 @@ def each_group_and_partial_finding_is_paged(record, truth):
     words = told(record)
     added = [truth.alert(applied["rule"], ()) for applied in record["apply"]]
     for alert in truth.plain_alerts + truth.option_alerts + added:
-        heirs = set()
         # A receiver may hear of the next change before a stream does.
         for event, until in zip(alert.events, [*(event["status"]["changed_at_unix_ms"] for event in alert.events[1:]), truth.ended]):
             status, start, deadline = event["status"], event["at"], event["at"] + PROMISE_MS
@@ -244,12 +243,7 @@ def each_group_and_partial_finding_is_paged(record, truth):
                 keeps_lost = receiver == "the webhook" or status["status"] != "SAFE"
                 others = [incident for incident, at in opened.items() if incident != due and not (keeps_lost and at < lost_at)]
                 is_owed = due and status["incident"]["phase"] != "unknown"
-                # In Alertmanager, an incident that outlasts its store keeps the page that it had, and never gets a second.
-                if receiver == "Alertmanager" and is_owed and due not in opened and any(at < lost_at for at in opened.values()):
-                    heirs.add(due)
-                is_heir = receiver == "Alertmanager" and due in heirs
-                is_told = bool(opened) and due not in opened if is_heir else due in opened
-                yield verdict(start, not others and (is_told or not is_owed), f"{receiver} holds {opened} open for {alert}: {status}")
+                yield verdict(start, not others and (due in opened or not is_owed), f"{receiver} holds {opened} open for {alert}: {status}")
 
 
 def parts_from_its_page(status):

@@ -28,3 +28,11 @@ check go on until it finds the wrong SAFE.
 After [plain rules came to look back](last-wrong-answers.md), `only-the-last-of-several-cuts-is-published` escaped. The ticks that a woken leader has missed no longer come
 as cuts of their own, so its story never had two cuts in one step. It is now planted so that a step publishes once, at its end, and has a story of its own:
 in `each_of_two_cuts_that_complete_together_is_published`, one site's answers for the end of a wait and for the next beat arrive together.
+
+## After the five redesigns
+
+Three entries were no longer whole expressions of the right type. All bugs go into one build, so none could be tried, and `--check` did not notice, since it compiles nothing.
+With those mended, 36 of 43 were caught. Two more failed their tests for a new reason that is as good, and two had to be aimed at the new machine for pages.
+
+Three still pass their tests: `an-open-key-does-not-limit-how-long-a-status-is-served`, `a-key-that-is-given-up-counts-as-settled` and `a-partial-finding-fires-a-keyed-rule`.
+Whether those lines have a second guard now, or the tests no longer reach them, was not traced.
