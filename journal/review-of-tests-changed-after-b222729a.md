@@ -61,6 +61,9 @@ None of these changes failed any saved plan, or about 700 seeds of eleven kinds,
 | 4e641205, `rules test` | Accepted. The case now says what the fleet says, and a story pins the fleet's side. The key is SAFE between its limits with its page open |
 | bd90e58c, the two tests of a thousand pages | Accepted. They set aside one summary, which is owed when the machine is slow. That none is needless now rests on the pure tests |
 | The sources' `a_backlog_fills_its_hole_…` and `two_logs_with_the_very_same_lines_…` | Accepted. The first needs its healthy server to have records. The old input of the second is byte for byte a copy, which has a test of its own |
+| 23bd37af, a page's end waits for its status | Accepted, since the manual now says so. It widens what the checker admits |
+| 23bd37af, two expected failures of `absences.rs` | Accepted. One story's dead site had been answering. The other now lacks its whole window, and its old input, which lacks half, ends the page as a stated bias. So that bug is only partly mended |
+| b04aae5d, the checker dates a change by when it was made | Accepted. A replica may serve a change after the store has lost it |
 | 25d5b8c0, queries | Accepted. The stories of the group lookup went with it. No test now asks that a first look brings the last minute, since it no longer does |
 
 ## Changes that are justified
