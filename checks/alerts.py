@@ -79,7 +79,9 @@ class Alert:
         return [loss for loss in losses if loss["node"] in self.sites]
 
     def is_certain_enough(self, status, start, end):
-        """Whether it is SAFE or FIRING, or UNCERTAIN only for such a loss."""
+        """Whether it is SAFE or FIRING, or UNCERTAIN only for such a loss, or for a site whose records were mostly late."""
+        if status["status"] == "UNCERTAIN" and status["reason_code"] == "late_records":
+            return any(self.truth.was_mostly_late(site, start - self.truth.lease_ms, end) for site in self.sites)
         return status["status"] != "UNCERTAIN" or status["reason_code"] == "lost_input" and bool(self.key_losses(start, end))
 
     def deadline_ms(self, fires):

@@ -92,9 +92,12 @@ class Maintenance(unittest.TestCase):
         self.assertEqual([is_explained("SAFE", errors, a_fails_until=tick) for errors, tick in cases], [True, False, False])
 
     def test_a_page_beside_safe_is_held_within_a_lease_and_3_s(self):
-        truth = SimpleNamespace(lease_ms=1000, outages=lambda *_: [])
-        for phase, until_ms, is_back, holds in (("open", 3900, True, True), ("open", 4100, True, False), ("held", 4100, True, True), ("open", 4100, False, True)):
-            alert = SimpleNamespace(truth=truth, rule=options.Rule(), sites=frozenset("ab"), deadline_ms=lambda fires: 3000, calls_for=lambda *_, is_back=is_back: is_back)
+        cases = (("open", 3900, True, 0, True), ("open", 4100, True, 0, False), ("held", 4100, True, 0, True), ("open", 4100, False, 0, True), ("open", 4100, True, 5, True))
+        for phase, until_ms, is_back, few_errors, holds in cases:
+            requests = dict.fromkeys(range(50), (5, few_errors))
+            truth = SimpleNamespace(lease_ms=1000, outages=lambda *_: [], option_rules={"errors"}, requests=lambda *_, requests=requests: requests)
+            alert = SimpleNamespace(name="errors", customer="a", truth=truth, rule=options.Rule(), sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
+            alert.calls_for = lambda *_, is_back=is_back: is_back
             status = {"changed_at_unix_ms": 0, "cut_tick": 0, "excluded_sites": [], "incident": {"phase": phase}}
             self.assertEqual(unseen.is_held_in_time(alert, status, until_ms), holds)
 

@@ -86,6 +86,13 @@ class Truth:
     def has_left(self, ack, tick):
         return ack["answer"].get("dated_tick", ack["answer"]["tick"]) <= tick - self.window_ms // TICK_MS
 
+    def was_mostly_late(self, site, start, end):
+        """Whether, at a late batch in this time, most of the last 10 s's records were late. After a long pause one batch can be."""
+        def surplus(at):
+            return sum(it["answer"].get("late", 0) - it["answer"]["accepted"] for it in self.acks[site] if 0 <= at - it["at"] < 10_000)
+
+        return any(surplus(ack["at"]) > 0 for ack in self.acks[site] if ack["answer"].get("late") and start <= ack["at"] <= end)
+
     def sums(self, tick, sites):
         return self.oracle.sums(sites, tick, self.window_ms // TICK_MS)
 

@@ -3,6 +3,7 @@
 A status leaves out a site on maintenance, and the records that a site missed while it restarted or was paused. A page fills both in.
 """
 
+import dataclasses
 import itertools
 from collections.abc import Iterator
 from typing import Any
@@ -120,7 +121,15 @@ def is_held_in_time(alert: Any, status: dict[str, Any], until_ms: float) -> bool
     """Rule 7, of a SAFE that was the last change until then: its page is held or over once the seen value has been back for a lease."""
     truth, since_ms = alert.truth, status["changed_at_unix_ms"]
     due_ms = since_ms + truth.lease_ms + alert.deadline_ms(fires=False) - alert.rule.keep_s * 1000
-    is_back = all(alert.calls_for(False, tick, alert.sites - set(status["excluded_sites"])) for tick in range(status["cut_tick"], due_ms // TICK_MS + 1))
+    # Rule 5: records that are too few for a value are not back if they are across.
+    lax = dataclasses.replace(alert.rule, min_records=0) if alert.name in truth.option_rules else None
+    at_hand = alert.sites - set(status["excluded_sites"])
+
+    def is_back_at(tick: int) -> bool:
+        are_failing = lax and options.is_beyond(lax, lax.value_of(*sums_of(alert, tick, at_hand)), is_firing=True)
+        return bool(alert.calls_for(False, tick, at_hand) and not are_failing)
+
+    is_back = all(map(is_back_at, range(status["cut_tick"], due_ms // TICK_MS + 1)))
     # A takeover starts the lease again.
     is_undisturbed = not truth.outages("coordinator", since_ms, due_ms) and not truth.outages("etcd", since_ms, due_ms)
     return bool(status["incident"]["phase"] == "held" or until_ms <= due_ms or not is_back or not is_undisturbed)
