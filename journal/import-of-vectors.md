@@ -27,7 +27,7 @@ Sloth's `max … without`, the mixin's sum of reads and writes, sums of sums, `i
 
 ## Evidence
 
-`crates/import/tests/drawn.rs` now draws `without`, alerts for each series, recording rules with labels, sums of those, filters and bounds by a pattern. Seeds 5000 to 6000 agreed with promtool as they first came out, with whole counters and with fractions.
+`crates/import/tests/drawn.rs` now draws `without`, alerts for each series, recording rules with labels, sums of those, filters and bounds by a pattern. Seeds 820000 to 822000 agreed with promtool as they first came out, with whole counters, and with fractions and NaN.
 `objectives.rs` has an alert in the shape of each of the three generators.
 
 **Public alerts: 37 of 41 import, or 90%, where b222729a takes 30.** They are the alerts on counters or histograms of requests, queries and responses in eleven mixins of github.com/monitoring-mixins/website:
@@ -36,5 +36,6 @@ It is another sample than the outside review's, of which b222729a took 45%, and 
 
 **A series that has been removed.** A sum with no series is 0 here, so that a total outage fires. Alerts for each series got that too, and a tester was paged for a series that its exporter had dropped. Their groups come and go with pods,
 so they now need their series, as in Prometheus. `sum by` keeps what b222729a did.
+The first fix also required the series of each part of a sum of recording rules, which missed alerts in 4 of the seeds 710000 to 711000. One of those now runs in CI.
 
 **A log and no `--log-metric`.** We looked for a way to make such a rule UNCERTAIN. Requiring `__name__` would blind every imported rule at a site that also has a busy log, which is the usual site. The two look alike, so it is a stated bias.
