@@ -28,6 +28,7 @@ mod replica;
 mod site_views;
 mod source_lists;
 mod stand_in;
+mod step_log;
 mod store;
 mod traffic_meter;
 mod unmatched;

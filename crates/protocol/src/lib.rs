@@ -63,7 +63,7 @@ pub use key_set::KeySet;
 pub use leader::Coverage;
 pub use lineage::{Edition, Lineage};
 pub use monitor::may_fire_on_silence;
-pub use progress::{Progress, Wait, Work};
+pub use progress::{Glance, Progress, Wait, Work};
 pub use scope_status::{Crowding, ScopeStatus};
 pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, SourcesSummary, Span, Uncounted};
 pub use status::{

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use crate::{SiteId, Tick};
+
 /// What a round waits for. If it is several things, this is the one that the others come after.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Wait {
@@ -48,6 +50,25 @@ pub struct Work {
     pub looks: usize,
     /// The rows of tables that it has gone through.
     pub rows: usize,
+}
+
+/// Where one round stands. Unlike [`Progress`], it is cheap enough to be taken after every step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Glance {
+    /// The round's.
+    pub tick: Tick,
+    /// How many times the round has directed sites, until it has closed.
+    pub steps: Option<u32>,
+    /// What it waits for.
+    pub wait: Wait,
+    /// The sites that owe it an update, a reply or an answer…
+    pub awaited_sites: usize,
+    /// …those of them whose reports have come, and wait to be read…
+    pub unread_sites: usize,
+    /// …and the first of the others.
+    pub silent_site: Option<SiteId>,
+    /// About how many keys are neither proved nor cut.
+    pub open_keys: usize,
 }
 
 /// One keyed rule at the leader. Of a rule with several regions, it is the one that is furthest behind.

@@ -104,7 +104,7 @@ fn reading(node: Node, spent: Spent) -> Reading {
 }
 
 /// The sum of a counter over its labels.
-fn total(metrics: &str, name: &str) -> u64 {
+pub(crate) fn total(metrics: &str, name: &str) -> u64 {
     let series = metrics.lines().filter(|line| line.starts_with(name));
     series.filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum()
 }

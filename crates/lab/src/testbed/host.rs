@@ -16,6 +16,7 @@ use super::nodes::Nodes;
 use super::outages::Wires;
 use super::plan::on;
 use super::tape::{Entry, Label, Tape};
+use super::timesheet::{Timesheet, syncs_of};
 use crate::bench::clients::{Clients, Seen};
 use crate::bench::meter::Meter;
 use crate::cluster::{Group, Node, Process};
@@ -52,6 +53,7 @@ struct Host {
     nodes: Nodes,
     traffic: Arc<Traffic>,
     tape: Mutex<Tape>,
+    timesheet: Mutex<Timesheet>,
 }
 
 /// Plays a host's part to the end of the run. Called again with the same assignment, it goes on where it was.
@@ -83,8 +85,9 @@ pub async fn host(assignment: Assignment) -> anyhow::Result<()> {
         processes.push((node, process));
     }
     // Working the traffic out takes seconds, and after a power loss the nodes must not wait for that.
-    let host =
-        Arc::new(Host { traffic: nodes.plan.story.traffic()?, nodes, assignment, tape: Mutex::new(tape) });
+    let traffic = nodes.plan.story.traffic()?;
+    let timesheet = Mutex::new(Timesheet::open(&assignment.out, &assignment.name)?);
+    let host = Arc::new(Host { traffic, nodes, assignment, tape: Mutex::new(tape), timesheet });
     // Each feed is a task, so that a host's load is not bound to one core.
     let feeds = on(&host.nodes.plan.sites, &host.assignment.name)
         .map(async |site| tokio::spawn(Arc::clone(&host).feed(site)).await?);
@@ -120,7 +123,8 @@ impl Host {
         };
         let (mut source, summarizer) =
             (self.traffic.site(site), Summarizer::new(&[self.traffic.rules().source()])?);
-        let record = |Delivery { tick, batch, receipt, .. }: Delivery<'_>| {
+        let record = |Delivery { tick, batch, receipt, latency, .. }: Delivery<'_>| {
+            lock(&self.timesheet).note_ack(site, latency);
             let sums = || summarizer.summarize(&self.traffic.judged_part(batch.clone()));
             lock(&self.tape).append_batch(tick, receipt.ack(site)?, sums)
         };
@@ -131,6 +135,9 @@ impl Host {
     async fn supervise(&self, group: &Group, processes: &mut [(Node, Process)]) -> anyhow::Result<()> {
         let (mut meter, mut restarts_ms) = (Meter::default(), vec![u64::MAX; processes.len()]);
         let mut seconds = every_second();
+        let readers = on(&self.nodes.plan.sites, &self.assignment.name)
+            .map(|site| Ok((site, self.nodes.site_reader(site)?)))
+            .collect::<anyhow::Result<Vec<_>>>()?;
         for second in 0_u64.. {
             seconds.tick().await;
             let now_ms = clock::unix_ms();
@@ -148,7 +155,13 @@ impl Host {
                     processes.iter().map(|(node, process)| (*node, process.entry.pid)).collect();
                 let readings = [meter.processes(&pids), meter.kernel(&pids, &self.nodes.link_ports())];
                 self.append(readings.concat().into_iter().map(Entry::Reading))?;
+                for (site, reader) in &readers {
+                    let Some(syncs) = syncs_of(reader).await else { continue };
+                    lock(&self.timesheet).note_syncs(*site, syncs);
+                }
             }
+            let pids = processes.iter().map(|(_, process)| (process.entry.name.clone(), process.entry.pid));
+            lock(&self.timesheet).write_line(pids)?;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod nodes;
 mod outages;
 mod plan;
 mod tape;
+mod timesheet;
 
 pub use self::gather::gather;
 pub use self::host::{Assignment, host};

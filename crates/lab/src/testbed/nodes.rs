@@ -55,8 +55,16 @@ impl Nodes {
 
     /// A client that may send records to a site on this host.
     pub fn shipper(&self, site: usize) -> anyhow::Result<Client> {
-        let url = format!("https://{}:{}", Ipv4Addr::LOCALHOST, self.site_endpoint(site).listen.port());
-        self.client(url, self.credentials(&launch::site_name(site)).join("ingest.token"))
+        self.client(self.local_url(site), self.credentials(&launch::site_name(site)).join("ingest.token"))
+    }
+
+    /// A client that may read the metrics of a site on this host.
+    pub fn site_reader(&self, site: usize) -> anyhow::Result<Client> {
+        self.client(self.local_url(site), self.pki.join("read.token"))
+    }
+
+    fn local_url(&self, site: usize) -> String {
+        format!("https://{}:{}", Ipv4Addr::LOCALHOST, self.site_endpoint(site).listen.port())
     }
 
     /// A client that may read, for each coordinator.

@@ -4,7 +4,7 @@ use super::Leader;
 use super::rules::{Monitored, RunningRule};
 use crate::outbox::Outbox;
 use crate::timing::PROMISE_MS;
-use crate::{Event, Now, Progress, Work};
+use crate::{Event, Glance, Now, Progress, Work};
 
 /// It looks this often for rules that have no status…
 const LOOK_MS: u64 = 500;
@@ -18,6 +18,11 @@ const MOST_LOGGED: usize = 10;
 impl Leader {
     pub(crate) fn progress(&self, now: Now) -> Vec<Progress> {
         self.running.iter().filter_map(|running| of_rule(now, running)).collect()
+    }
+
+    pub(crate) fn glances(&self) -> Vec<(&str, Glance)> {
+        let monitors = self.monitored().filter_map(Monitored::keyed).map(|it| &it.monitor);
+        monitors.map(|it| (it.rule().name.as_str(), it.glance())).collect()
     }
 
     pub(crate) fn work(&self) -> Work {

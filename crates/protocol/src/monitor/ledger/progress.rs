@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{LedgerMonitor, LedgerProver, Phase};
 use crate::monitor::Prover;
-use crate::{Now, Progress, Wait};
+use crate::{Glance, Now, Progress, SiteId, Wait};
 
 /// What is counted only to be shown.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,8 +36,26 @@ impl LedgerMonitor {
         self.prover.counts.decoded
     }
 
-    pub fn progress(&self, now: Now) -> Progress {
+    pub fn glance(&self) -> Glance {
         let prover = &self.prover;
+        let awaited = BTreeSet::from_iter(prover.awaited().map(|(site, _)| site));
+        let is_unread = |site: &SiteId| prover.feeds.get(site).is_some_and(|feed| feed.is_in_inbox);
+        Glance {
+            tick: prover.tick,
+            steps: match &prover.phase {
+                Phase::Gathering(attempt) | Phase::Directing(attempt, _) => Some(attempt.steps),
+                Phase::Closed => None,
+            },
+            wait: prover.wait(),
+            awaited_sites: awaited.len(),
+            unread_sites: awaited.iter().copied().filter(is_unread).count(),
+            silent_site: awaited.iter().copied().find(|site| !is_unread(site)),
+            open_keys: prover.open.len(),
+        }
+    }
+
+    pub fn progress(&self, now: Now) -> Progress {
+        let (prover, Glance { steps, wait, awaited_sites, open_keys, .. }) = (&self.prover, self.glance());
         let present = || prover.feeds.values().filter(|feed| feed.is_present);
         let closed_age_ms = self.cover.as_ref().map(|cover| now.unix_ms.saturating_sub(cover.tick.end_ms()));
         Progress {
@@ -47,14 +65,11 @@ impl LedgerMonitor {
             age_ms: now.unix_ms.saturating_sub(prover.tick.end_ms()),
             rounds: (prover.rounds, prover.counts.passed),
             queries: prover.queries.0,
-            steps: match &prover.phase {
-                Phase::Gathering(attempt) | Phase::Directing(attempt, _) => attempt.steps,
-                Phase::Closed => 0,
-            },
-            wait: prover.wait(),
-            awaited_sites: BTreeSet::from_iter(prover.awaited().map(|(site, _)| site)).len(),
+            steps: steps.unwrap_or(0),
+            wait,
+            awaited_sites,
             spelling_sites: present().filter(|feed| feed.lacks_ids_since().is_some()).count(),
-            open_keys: prover.open.len(),
+            open_keys,
             keys_across: prover.notable.len(),
             nameless_keys: prover.counts.nameless,
             pushed_keys: prover.pushed.len(),

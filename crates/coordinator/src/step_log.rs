@@ -1,0 +1,77 @@
+//! What the driver's time goes on, step by step. `SAFEZONE_LOG=info,steps=trace` turns it on, for about 50 kB of log a
+//! second under load. scripts/where-the-time-goes.py reads it.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use safezone_protocol::coordinator::Coordinator;
+use safezone_protocol::store::Request;
+use safezone_protocol::{Glance, View};
+use tokio::sync::mpsc;
+use tracing::Level;
+
+/// Lines that wait to be logged. Any more are dropped, so that a blocked log cannot stop the driver.
+const LINES_MAX: usize = 4_096;
+
+pub struct StepLog {
+    lines: mpsc::Sender<String>,
+    /// The inputs since the last step, and how long they took.
+    inputs: (u64, Duration),
+    /// The rounds, and the rules of the read lease, as they were last logged.
+    glances: Vec<Glance>,
+    served: String,
+}
+
+impl StepLog {
+    /// None unless its level is on.
+    pub fn start() -> Option<Self> {
+        tracing::enabled!(target: "steps", Level::TRACE).then(|| {
+            let (lines, mut unlogged) = mpsc::channel::<String>(LINES_MAX);
+            std::thread::spawn(move || {
+                while let Some(line) = unlogged.blocking_recv() {
+                    tracing::trace!(target: "steps", "{line}");
+                }
+            });
+            Self { lines, inputs: Default::default(), glances: Vec::new(), served: String::new() }
+        })
+    }
+
+    pub fn note_input(&mut self, took: Duration) {
+        self.inputs = (self.inputs.0 + 1, self.inputs.1 + took);
+    }
+
+    /// Logs a step that has just ended, with each round that has moved.
+    pub fn note_step(&mut self, took: Duration, machine: &Coordinator, view: Option<&View>) {
+        let ((inputs, inputs_took), glances) = (std::mem::take(&mut self.inputs), machine.glances());
+        let mut line = format!(
+            "step at={} us={} inputs={inputs} inputs_us={}",
+            safezone_net::now().unix_ms,
+            took.as_micros(),
+            inputs_took.as_micros(),
+        );
+        let served = Vec::from_iter(view.iter().flat_map(|view| &view.rules).map(|it| it.name.as_str())).join(",");
+        if served != self.served {
+            let _ = write!(line, " served={served}");
+            self.served = served;
+        }
+        for (nth, (rule, glance)) in glances.iter().enumerate() {
+            let Glance { tick, steps, wait, awaited_sites, unread_sites, silent_site, open_keys } = glance;
+            if self.glances.get(nth) != Some(glance) {
+                let steps = steps.map_or(-1, i64::from);
+                let silent = silent_site.map_or(-1, |site| i64::from(site.0));
+                let (tick, wait) = (tick.0, wait.name());
+                let _ = write!(line, " {rule}:{tick},{steps},{wait},{awaited_sites},{unread_sites},{silent},{open_keys}");
+            }
+        }
+        self.glances = glances.into_iter().map(|(_, glance)| glance).collect();
+        let _ = self.lines.try_send(line);
+    }
+}
+
+/// Logs a request that the store has just answered.
+pub fn note_write(request: &Request, took: Duration) {
+    if let Request::Commit(commit) = request {
+        let (at, us) = (safezone_net::now().unix_ms, took.as_micros());
+        tracing::trace!(target: "steps", "commit at={at} us={us} changes={} states={}", commit.changes.len(), commit.alerts.len());
+    }
+}
