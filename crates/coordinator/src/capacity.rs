@@ -19,9 +19,7 @@ pub fn of_sites(sites: usize) -> Option<String> {
 
 /// The warnings for a file that is to replace the `running` one, or why it is refused.
 pub(crate) fn check(rules: &RuleSet, running: &RuleSet, fleet: &Fleet) -> Result<Vec<String>, String> {
-    let sites_of =
-        |rule: &Rule| fleet.sites.iter().filter(|it| !it.retired && it.group_in(rule).is_some()).count();
-    let keyed = Vec::from_iter(rules.rules().iter().filter(|it| it.is_keyed()).map(|it| (it, sites_of(it))));
+    let keyed = Vec::from_iter(rules.rules().iter().filter(|it| it.is_keyed()).map(|it| (it, sites_of(it, fleet))));
     let mut warnings = Vec::from_iter(of_sites(fleet.members().count()));
     if keyed.iter().map(|(_, sites)| sites).sum::<usize>() > MEASURED_SITES * MEASURED_KEYED_RULES {
         warnings.push(format!(
@@ -38,6 +36,17 @@ pub(crate) fn check(rules: &RuleSet, running: &RuleSet, fleet: &Fleet) -> Result
         warnings.push(why);
     }
     Ok(warnings)
+}
+
+/// Refuses a change of the fleet with which a rule would no longer fit the leader. A first fleet replaces an empty one.
+pub(crate) fn check_growth(rules: &RuleSet, before: &Fleet, after: &Fleet) -> Result<(), String> {
+    let outgrows = |rule, fleet| outgrows_the_book(rule, sites_of(rule, fleet));
+    let fitting = rules.rules().iter().filter(|rule| outgrows(rule, before).is_none());
+    fitting.filter_map(|rule| outgrows(rule, after)).next().map_or(Ok(()), Err)
+}
+
+fn sites_of(rule: &Rule, fleet: &Fleet) -> usize {
+    fleet.sites.iter().filter(|it| !it.retired && it.group_in(rule).is_some()).count()
 }
 
 /// Under a total that fires below a limit, a site states every key that it has too little of by itself. The keys that the
@@ -86,6 +95,15 @@ mod tests {
         let listed = "table = 'keys'\nbelow = { column = 'least' }";
         for options in ["below = 3000\nmax_groups = 40000", "below = 1", "above = 3000", listed] {
             assert_eq!(check(&rules(1, options), &other, &fleet(800)), Ok(Vec::new()), "{options}");
+        }
+    }
+
+    #[test]
+    fn a_fleet_may_not_grow_past_what_a_rule_has_room_for_and_one_that_has_may_still_change() {
+        let large = rules(1, "below = 3000");
+        assert!(check_growth(&large, &fleet(160), &fleet(161)).unwrap_err().contains("its 161 sites"));
+        for (before, after) in [(100, 160), (200, 199), (200, 201)] {
+            assert_eq!(check_growth(&large, &fleet(before), &fleet(after)), Ok(()), "{before} to {after}");
         }
     }
 

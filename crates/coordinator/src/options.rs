@@ -3,21 +3,20 @@
 use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use humantime::Duration;
 use safezone_net::SecurityArgs;
 use safezone_notify::NotifyArgs;
 use safezone_protocol::CoordinatorId;
-use safezone_protocol::store::{Fleet, Rules, Stored};
+use safezone_protocol::store::Fleet;
 use safezone_protocol::timing::{MAX_ELECTION_TIMEOUT_MS, MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
 use safezone_rules::RuleSet;
 use safezone_store::Retention;
 
 use crate::json::FleetChange;
 use crate::links::Peer;
-use crate::membership;
+use crate::{capacity, membership};
 
 /// How to run a coordinator.
 #[derive(Clone, Debug, clap::Args)]
@@ -149,23 +148,23 @@ impl Options {
         if self.peers.is_empty() { vec![alone] } else { self.peers.clone() }
     }
 
-    /// The rules of `--config`.
-    pub(crate) fn first_rules(&self) -> anyhow::Result<RuleSet> {
+    /// The rules of `--config`, for the [first fleet](Self::first_fleet).
+    pub(crate) fn first_rules(&self, fleet: &Fleet) -> anyhow::Result<RuleSet> {
         let path = self.config.display();
         let source = std::fs::read_to_string(&self.config).with_context(|| format!("cannot read {path}"))?;
-        RuleSet::parse(&source).map_err(|mistakes| {
+        let rules = RuleSet::parse(&source).map_err(|mistakes| {
             anyhow!("{path} cannot be used\n{}", mistakes.render(&path.to_string(), false))
-        })
+        })?;
+        capacity::check_growth(&rules, &Fleet::default(), fleet).map_err(|why| anyhow!("{path} cannot be used: {why}"))?;
+        Ok(rules)
     }
 
-    /// What stands in for an empty store.
-    pub(crate) fn seed(&self, set: RuleSet) -> anyhow::Result<Stored> {
+    /// The sites that an empty store begins with.
+    pub(crate) fn first_fleet(&self) -> anyhow::Result<Fleet> {
         let numbered = (0..self.sites.unwrap_or(0)).map(|index| format!("site-{index}"));
         let add: Vec<_> = numbered.chain(self.site_names.iter().cloned()).collect();
         ensure!(self.admit_sites || !add.is_empty(), "a fleet needs at least one site, or --admit-sites");
-        let fleet =
-            membership::changed(&Fleet::default(), &FleetChange { add, ..FleetChange::default() }, 0)?;
-        Ok(Stored::new(Rules { version: 1, set: Arc::new(set).file().clone() }, Arc::new(fleet)))
+        membership::changed(&Fleet::default(), &FleetChange { add, ..FleetChange::default() }, 0)
     }
 
     pub(crate) fn retention(&self) -> Retention {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use safezone_lab::cluster::Spec;
+use safezone_lab::cluster::{Cluster, Node, Spec};
 use serde_json::{Value, json};
 
 use crate::harness::BINARY;
@@ -96,5 +96,27 @@ async fn a_page_stays_open_while_the_failing_site_lacks_a_field_that_the_other_h
     assert_eq!(pages(&fleet), ["firing"]);
     send_for(&fleet, 9, [&acme(200), &acme(200)]).await?;
     assert_eq!(pages(&fleet), ["firing", "resolved"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn neither_more_sites_nor_a_first_file_can_make_a_low_total_outgrow_the_leader() -> Result<()> {
+    let config = "window = '4s'\nfields.customer.type = 'string'\n\
+                  [[rule]]\nname = 'r'\nby = ['customer']\nvalue = 'count()'\nbelow = 3000";
+    let (mut cluster, node) = (Cluster::start(Spec::new(BINARY, config, 1)).await?, Node::Coordinator(0));
+    for (sites, status) in [(161, 400), (160, 200)] {
+        let change = json!({"add": Vec::from_iter((1..sites).map(|nth| format!("site-{nth}")))});
+        let answer = cluster.http().post(format!("{}/v1/sites", cluster.url(node))).json(&change).send().await?;
+        assert_eq!(answer.status(), status, "{}", answer.text().await?);
+    }
+
+    let argv = &mut cluster[node].entry.argv;
+    let count = argv.iter().position(|it| it == "--sites").unwrap() + 1;
+    argv[count] = "161".into();
+    // The stored rules and sites run, whatever the flags say.
+    cluster.restart(node).await?;
+    cluster.wipe(node)?;
+    assert!(cluster.restart(node).await.is_err());
+    assert!(cluster[node].log_tail().contains("each of its 161 sites"), "{}", cluster[node].log_tail());
     Ok(())
 }
