@@ -19,7 +19,8 @@ pub fn of_sites(sites: usize) -> Option<String> {
 
 /// The warnings for a file that is to replace the `running` one, or why it is refused.
 pub(crate) fn check(rules: &RuleSet, running: &RuleSet, fleet: &Fleet) -> Result<Vec<String>, String> {
-    let keyed = Vec::from_iter(rules.rules().iter().filter(|it| it.is_keyed()).map(|it| (it, sites_of(it, fleet))));
+    let keyed =
+        Vec::from_iter(rules.rules().iter().filter(|it| it.is_keyed()).map(|it| (it, sites_of(it, fleet))));
     let mut warnings = Vec::from_iter(of_sites(fleet.members().count()));
     if keyed.iter().map(|(_, sites)| sites).sum::<usize>() > MEASURED_SITES * MEASURED_KEYED_RULES {
         warnings.push(format!(

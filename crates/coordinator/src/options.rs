@@ -155,7 +155,8 @@ impl Options {
         let rules = RuleSet::parse(&source).map_err(|mistakes| {
             anyhow!("{path} cannot be used\n{}", mistakes.render(&path.to_string(), false))
         })?;
-        capacity::check_growth(&rules, &Fleet::default(), fleet).map_err(|why| anyhow!("{path} cannot be used: {why}"))?;
+        capacity::check_growth(&rules, &Fleet::default(), fleet)
+            .map_err(|why| anyhow!("{path} cannot be used: {why}"))?;
         Ok(rules)
     }
 

@@ -49,7 +49,8 @@ impl StepLog {
             took.as_micros(),
             inputs_took.as_micros(),
         );
-        let served = Vec::from_iter(view.iter().flat_map(|view| &view.rules).map(|it| it.name.as_str())).join(",");
+        let served =
+            Vec::from_iter(view.iter().flat_map(|view| &view.rules).map(|it| it.name.as_str())).join(",");
         if served != self.served {
             let _ = write!(line, " served={served}");
             self.served = served;
@@ -60,7 +61,10 @@ impl StepLog {
                 let steps = steps.map_or(-1, i64::from);
                 let silent = silent_site.map_or(-1, |site| i64::from(site.0));
                 let (tick, wait) = (tick.0, wait.name());
-                let _ = write!(line, " {rule}:{tick},{steps},{wait},{awaited_sites},{unread_sites},{silent},{open_keys}");
+                let _ = write!(
+                    line,
+                    " {rule}:{tick},{steps},{wait},{awaited_sites},{unread_sites},{silent},{open_keys}"
+                );
             }
         }
         self.glances = glances.into_iter().map(|(_, glance)| glance).collect();

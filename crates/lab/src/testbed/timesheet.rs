@@ -37,7 +37,10 @@ impl Timesheet {
     pub fn open(dir: &Path, host: &str) -> anyhow::Result<Self> {
         let path = dir.join(format!("{host}.times"));
         let file = File::options().create(true).append(true).open(&path);
-        Ok(Self { file: file.with_context(|| format!("cannot open {}", path.display()))?, next: Line::default() })
+        Ok(Self {
+            file: file.with_context(|| format!("cannot open {}", path.display()))?,
+            next: Line::default(),
+        })
     }
 
     pub fn note_ack(&mut self, site: usize, latency: Duration) {
@@ -59,7 +62,10 @@ impl Timesheet {
         let line = Line {
             at_ms: clock::unix_ms(),
             host: numbers(&fs::read_to_string("/proc/stat").unwrap_or_default(), 1, 8),
-            processes: processes.chain([("load".into(), std::process::id())]).filter_map(of_process).collect(),
+            processes: processes
+                .chain([("load".into(), std::process::id())])
+                .filter_map(of_process)
+                .collect(),
             ..std::mem::take(&mut self.next)
         };
         let text = serde_json::to_string(&line)? + "\n";

@@ -40,6 +40,12 @@ struct Scope {
     slots: u64,
 }
 
+/// A scope, with some faults that last through all of its slots.
+struct Search {
+    scope: Scope,
+    throughout: Vec<Fault>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Choice {
     Wait,
@@ -88,24 +94,28 @@ impl PartialEq for State {
     }
 }
 
-impl Model for Scope {
+impl Model for Search {
     type State = State;
     type Action = Choice;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::new(World::settled(self.coordinators, self.rule, SLOT_MS + SLOT_MS / 2), 0, 0)]
+        let mut world = World::settled(self.scope.coordinators, self.scope.rule, SLOT_MS + SLOT_MS / 2);
+        self.throughout.iter().for_each(|fault| world.begin(*fault));
+        vec![State::new(world, 0, 0)]
     }
 
     fn actions(&self, state: &State, choices: &mut Vec<Choice>) {
-        if state.slot == self.slots {
+        let Scope { faults, most_faults, slots, .. } = &self.scope;
+        if state.slot == *slots {
             choices.push(Choice::HoldAndHeal);
-        } else if state.slot < self.slots {
+        } else if state.slot < *slots {
             let active = state.world().faults().clone();
-            let unused = self.faults.iter().filter(|fault| active.iter().all(|other| fault.can_meet(*other)));
+            let unused = faults.iter().filter(|fault| active.iter().all(|other| fault.can_meet(*other)));
             choices.push(Choice::Wait);
-            choices.extend(active.iter().copied().filter(|fault| fault.can_end()).map(Choice::End));
+            let can_end = |fault: &Fault| fault.can_end() && !self.throughout.contains(fault);
+            choices.extend(active.iter().copied().filter(can_end).map(Choice::End));
             choices
-                .extend(unused.filter(|_| state.faults_begun < self.most_faults).copied().map(Choice::Begin));
+                .extend(unused.filter(|_| state.faults_begun < *most_faults).copied().map(Choice::Begin));
         }
     }
 
@@ -135,14 +145,18 @@ impl Model for Scope {
                 !state.world().client.saw_needless_doubt
             }),
             Property::always("epochs rise", |_, state: &State| !state.world().client.saw_epoch_fall),
-            Property::always("a healed cluster gets a leader", |scope: &Self, state: &State| {
-                state.slot <= scope.slots || state.world().has_recovered
+            Property::always("a healed cluster gets a leader", |search: &Self, state: &State| {
+                state.slot <= search.scope.slots || state.world().has_recovered
             }),
         ]
     }
 }
 
 fn check(scope: Scope) {
+    check_under(Vec::new(), scope);
+}
+
+fn check_under(throughout: Vec<Fault>, scope: Scope) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let name = format!(
         "{:?}, {} coordinators, {} faults out of {} and {} slots",
@@ -152,7 +166,7 @@ fn check(scope: Scope) {
         scope.faults.len(),
         scope.slots
     );
-    let checker = scope.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_dfs().join();
+    let checker = Search { scope, throughout }.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_dfs().join();
     println!("{} states of {name}", checker.unique_state_count());
     let describe =
         |(property, path): (_, Path<_, _>)| format!("broke \"{property}\" after {:?}", path.into_actions());
@@ -245,6 +259,14 @@ fn an_inherited_status_is_right_however_long_the_first_round_takes() {
 fn a_silence_that_the_last_leader_took_for_good_news_is_not_inherited() {
     let faults = vec![Fault::KeysHeldUp, Fault::Crash(0), Fault::Pause(Node::Site(0))];
     check(Scope { rule: Rule::Keyed, coordinators: 3, faults, most_faults: 3, slots: 5 });
+}
+
+/// It takes eight slots for a round to close while a site is paused, for its leader to die, and for the site to wake.
+#[test]
+fn a_round_that_closed_while_a_site_was_paused_is_not_inherited() {
+    let faults = vec![Fault::Crash(0), Fault::Pause(Node::Site(0))];
+    let scope = Scope { rule: Rule::Keyed, coordinators: 3, faults, most_faults: 2, slots: 8 };
+    check_under(vec![Fault::KeysHeldUp], scope);
 }
 
 /// Without this, those checks could pass because nothing was ever inherited.

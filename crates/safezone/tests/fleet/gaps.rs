@@ -106,7 +106,8 @@ async fn neither_more_sites_nor_a_first_file_can_make_a_low_total_outgrow_the_le
     let (mut cluster, node) = (Cluster::start(Spec::new(BINARY, config, 1)).await?, Node::Coordinator(0));
     for (sites, status) in [(161, 400), (160, 200)] {
         let change = json!({"add": Vec::from_iter((1..sites).map(|nth| format!("site-{nth}")))});
-        let answer = cluster.http().post(format!("{}/v1/sites", cluster.url(node))).json(&change).send().await?;
+        let answer =
+            cluster.http().post(format!("{}/v1/sites", cluster.url(node))).json(&change).send().await?;
         assert_eq!(answer.status(), status, "{}", answer.text().await?);
     }
 
