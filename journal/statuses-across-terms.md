@@ -50,5 +50,5 @@ So at this size the old leader serves through its starvation, and the runs show 
 ## Checks
 
 The model check has a new leader whose first round never comes. `scripts/planted-bugs.toml` has a bug for each condition of the handover.
-The model finds the bug `a-silence-is-inherited` with eight slots, and not with the five that its check has. With eight and no bug it had not ended after 200 s on busy cores, so a story catches that bug instead.
+The model finds the bug `a-silence-is-inherited` only with eight slots, and with three faults in eight it had not ended after 200 s. So a second check holds the new leader's round up throughout, and tries the other two faults. That is 3,570 states, and the bug shows within 1,505.
 With the handover alone, 600 fresh seeds of the simulator and 600 with `--successions` had no wrong answer. One was late, 7500446, and is as late at `b222729a`. With stored cuts too, 300 and 400 had none wrong or late.

@@ -2,6 +2,7 @@
 """Says where the time of a test bed's run went, phase by phase. docs/internals/testbed.md says what the run must record."""
 
 import argparse
+import itertools
 import json
 import re
 import statistics
@@ -68,7 +69,9 @@ class Log:
             for rule, glance in (word.rsplit(":", 1) for word in words if ":" in word):
                 self.follow(latest, rule, glance.split(","), at, sites)
 
-    def follow(self, latest: dict[str, tuple[int, Round, str, float]], rule: str, glance: list[str], at: float, sites: int) -> None:
+    def follow(
+        self, latest: dict[str, tuple[int, Round, str, float]], rule: str, glance: list[str], at: float, sites: int
+    ) -> None:
         tick, steps, wait, awaited, unread, silent, _ = glance
         if rule in latest:
             last_tick, current, last_wait, since = latest[rule]
@@ -110,7 +113,7 @@ def shares(parts: Counter[str]) -> str:
 def host_time(lines: Sequence[dict[str, Any]]) -> Counter[str]:
     """A host's time, by what it did."""
     spent: Counter[str] = Counter()
-    for before, after in zip(lines, lines[1:], strict=False):
+    for before, after in itertools.pairwise(lines):
         for name, columns in HOST_COLUMNS.items():
             spent[name] += sum(after["host"][it] - before["host"][it] for it in columns)
     return spent
@@ -119,7 +122,7 @@ def host_time(lines: Sequence[dict[str, Any]]) -> Counter[str]:
 def cores(lines: Sequence[dict[str, Any]]) -> dict[str, float]:
     """The cores that each kind of process took on a host."""
     spent: Counter[str] = Counter()
-    for before, after in zip(lines, lines[1:], strict=False):
+    for before, after in itertools.pairwise(lines):
         for name in before["processes"].keys() & after["processes"].keys():
             spent[name.rstrip("-0123456789")] += max(0, sum(after["processes"][name]) - sum(before["processes"][name]))
     return {name: 10 * time / (lines[-1]["at_ms"] - lines[0]["at_ms"]) for name, time in spent.items()}
@@ -133,7 +136,10 @@ def print_rounds(title: str, rounds: list[Round], hosts: dict[int, str]) -> None
     print(f"    updates of half of the sites {heard[0]}, of 90% {heard[1]}, of all {heard[2]}")
     print(f"    waited for: {shares(sum((it.waits for it in rounds), Counter()))}")
     last = Counter(it.last_site for it in rounds if it.last_site is not None)
-    print(f"    {len(last)} sites were last:", ", ".join(f"{it} on {hosts.get(it)} {count} times" for it, count in last.most_common(4)))
+    print(
+        f"    {len(last)} sites were last:",
+        ", ".join(f"{it} on {hosts.get(it)} {count} times" for it, count in last.most_common(4)),
+    )
 
 
 def print_phase(span: Span, log: Log, times: dict[str, list[dict[str, Any]]], urgent: list[str]) -> None:
@@ -164,7 +170,9 @@ def print_phase(span: Span, log: Log, times: dict[str, list[dict[str, Any]]], ur
     if everyone:
         slow = Counter({host: sum(us > everyone[len(everyone) * 99 // 100] for us in each) for host, each in acks.items()})
         part = 100 * sum(count for _, count in slow.most_common(len(set(hosts.values())) // 10 or 1)) / (slow.total() or 1)
-        print(f"  acknowledgements: {spread(everyone, 1e-3)} ms, mean {statistics.mean(everyone) / 1e3:.2f}; the worst tenth of the hosts had {part:.0f}% of the slowest 1%")
+        print(
+            f"  acknowledgements: {spread(everyone, 1e-3)} ms, mean {statistics.mean(everyone) / 1e3:.2f}; the worst tenth of the hosts had {part:.0f}% of the slowest 1%"
+        )
     syncs: dict[str, list[list[float]]] = {}
     for site, sofar in (pair for lines in times.values() for it in lines for pair in it["syncs"].items()):
         syncs.setdefault(site, []).append(sofar)
@@ -186,7 +194,9 @@ def main() -> None:
     log, sites = Log(), len(list(args.folder.rglob("site-*.log")))
     for path in sorted(args.folder.rglob("coordinator-*.log")):
         log.read(path, sites)
-    print(f"{sites} sites, from {datetime.fromtimestamp(args.start)}. Figures with slashes are the median, the 99th percentile and the worst.")
+    print(
+        f"{sites} sites, from {datetime.fromtimestamp(args.start)}. Figures with slashes are the median, the 99th percentile and the worst."
+    )
     for phase in args.phases:
         begin, end = map(float, phase.partition("=")[2].split(".."))
         print(phase)

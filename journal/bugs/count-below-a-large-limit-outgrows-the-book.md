@@ -1,6 +1,6 @@
 # A total that fires below a large limit outgrows the leader's book
 
-**Refused in advance** by `rules apply`, and otherwise open. With `rate()` below 10 over five minutes, by customer, 800 sites reach the bound of 32 million statements at about 200,000 customers. The rule is then UNCERTAIN with `too_many_groups`,
+**Refused in advance**, and otherwise open. With `rate()` below 10 over five minutes, by customer, 800 sites reach the bound of 32 million statements at about 200,000 customers. The rule is then UNCERTAIN with `too_many_groups`,
 and the keys that were left out page only if their records all but stop. `rules check` warns of it. A limit that one site can vouch for, such as `count()` below 1, takes 0.3 million statements for 100,000.
 
 ## The measurement
@@ -25,7 +25,8 @@ To let all keys take turns at the credit would find those too. It was not built:
 
 `rules apply` now refuses such a rule if its sites times its keys are over the bound. The leader knows nothing of a new rule's keys, so it takes 200,000 for each site, or `max_groups` if that is lower.
 That is the worst case, in which no site can vouch for any key. `a_total_below_a_large_limit_is_refused_unless_its_keys_fit_the_leader` shows it.
-A rule that is running already only gets a warning. One in a coordinator's first file is not checked, and nor is a fleet that grows under it.
+A rule that is running already only gets a warning. A coordinator's first file is checked in the same way, and so is each site that is added: `neither_more_sites_nor_a_first_file_can_make_a_low_total_outgrow_the_leader`.
+With `--admit-sites`, the site that no longer fits stays among the refused ones.
 
 ## What would mend the rest
 
