@@ -114,8 +114,7 @@ impl Model for Search {
             choices.push(Choice::Wait);
             let can_end = |fault: &Fault| fault.can_end() && !self.throughout.contains(fault);
             choices.extend(active.iter().copied().filter(can_end).map(Choice::End));
-            choices
-                .extend(unused.filter(|_| state.faults_begun < *most_faults).copied().map(Choice::Begin));
+            choices.extend(unused.filter(|_| state.faults_begun < *most_faults).copied().map(Choice::Begin));
         }
     }
 
@@ -166,7 +165,12 @@ fn check_under(throughout: Vec<Fault>, scope: Scope) {
         scope.faults.len(),
         scope.slots
     );
-    let checker = Search { scope, throughout }.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_dfs().join();
+    let checker = Search { scope, throughout }
+        .checker()
+        .threads(threads)
+        .finish_when(HasDiscoveries::Any)
+        .spawn_dfs()
+        .join();
     println!("{} states of {name}", checker.unique_state_count());
     let describe =
         |(property, path): (_, Path<_, _>)| format!("broke \"{property}\" after {:?}", path.into_actions());
