@@ -4,7 +4,7 @@
 
 use safezone_protocol::{Bounds, Progress, Wait};
 
-use crate::floods::ERRORS;
+use crate::floods::{ERRORS, junk};
 use crate::stage::{START_MS, Stage};
 use crate::tell::assert_first;
 
@@ -102,6 +102,44 @@ fn a_key_whose_wait_is_over_fires_while_another_is_still_open() {
     assert_first(&stage.run_to(31.0), "FIRING", 30.1..=30.2);
     let fired = stage.changes.iter().find(|change| !change.group.is_empty()).unwrap();
     assert!(stage.is_pending("bolt") && !fired.status.decision().unwrap().movers.is_empty());
+}
+
+/// The wait begins at 12.1 s, so it can have been due to end at 33.1 s, and its deadline is 5 s into the round of 48.1 s.
+#[test]
+fn a_key_that_is_back_as_its_wait_ends_does_not_take_the_status_of_a_rule_whose_round_is_long() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '30s'")).without_policy();
+    stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });
+    stage.run_to(10.0);
+    stage.set(0, "acme", [1_000, 900]);
+    stage.run_to(47.0);
+    stage.set(0, "acme", [1_000, 0]);
+    stage.set(0, "bolt", [1_000, 900]);
+    stage.run_to(48.0);
+    while progress(&mut stage).steps == 0 {
+        stage.run(10);
+    }
+    work_until(&mut stage, 54.0);
+    assert_eq!((progress(&mut stage).closed_age_ms, progress(&mut stage).is_served), (14_900, true));
+    stage.run_to(56.0);
+    assert!(!stage.has_paged() && !stage.is_pending("acme") && stage.is_pending("bolt"));
+}
+
+#[test]
+fn a_slow_rule_that_loses_its_status_takes_no_other_rules_along() {
+    let other = format!("[[rule]]\nname = 'other'\nby = ['customer']\n{ERRORS}");
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '30s'\n{other}"));
+    stage.run_to(10.0);
+    stage.set(0, "acme", [1_000, 900]);
+    stage.run_to(47.0);
+    (0..3_000).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
+    stage.forgery = Some(|report| {
+        report.ledgers.iter_mut().filter(|(rule, _)| *rule == 0).for_each(|(_, it)| it.chunk.drop_bytes());
+    });
+    stage.run_to(52.5);
+    assert_eq!(stage.read(|leased| Some(leased.rules().count())), Some(2));
+    stage.run_to(53.0);
+    work_until(&mut stage, 53.2);
+    assert_eq!(stage.read(|leased| Some(leased.rules().count())), Some(1));
 }
 
 #[test]

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use super::feed::Feed;
+use super::proof::KeyTally;
 use super::steps::Lacks;
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::monitor::prover::{Round, Source};
@@ -202,9 +203,10 @@ impl LedgerProver {
         if !self.count_over_panel() {
             return None;
         }
+        let is_across = |key: Option<&KeyTally>| key.is_some_and(|key| self.is_across(key));
         let round = Round {
             source: Source::Past,
-            ..self.round_of_waits(self.waiting_at(self.tick, keys), scope, keys)
+            ..self.round_of_waits(self.waiting_at(self.tick, keys), is_across, scope, keys)
         };
         self.open_on_the_way(now, self.tick + self.cadence.interval..attempt.bound_for, attempt.passed);
         Some(round).filter(|round| !round.findings.is_empty())
