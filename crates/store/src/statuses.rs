@@ -1,10 +1,10 @@
 //! The changes that are still in force. They are kept whatever their age.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use safezone_protocol::store::{Alerts, GroupMap, Inheritance};
-use safezone_protocol::{AlertId, Change, Cut, Epoch, Group, Incident, Status, Term};
+use safezone_protocol::{AlertId, Change, Cut, Epoch, Group, Incident, SiteId, Status, Term, Tick};
 
 use crate::Published;
 use crate::json::GroupCounts;
@@ -42,8 +42,15 @@ struct OfRule {
 pub(crate) struct Lasting {
     statuses: Statuses,
     since: Term,
-    /// The cuts that have been read, by the first epoch of a run of changes. Thousands of keys may share one.
-    cuts: Mutex<BTreeMap<Epoch, Arc<Cut>>>,
+    cuts: Mutex<UnpackedCuts>,
+}
+
+/// The cuts that have been read. Thousands of keys may share one.
+#[derive(Debug, Default)]
+struct UnpackedCuts {
+    /// By [their inputs' address](Published::inputs_address), and the rest of the cut.
+    by_inputs: HashMap<(usize, Tick, u64, Vec<SiteId>), Arc<Cut>>,
+    inputs: usize,
 }
 
 impl Lasting {
@@ -65,13 +72,15 @@ impl Inheritance for Lasting {
 
     fn cut_of(&self, id: &AlertId) -> Option<Arc<Cut>> {
         let last = self.statuses.of_group(&id.rule, &id.group).filter(|last| self.includes(last))?;
-        let (run, mut cuts) = (last.like(), self.cuts.lock().unwrap_or_else(PoisonError::into_inner));
-        if let Some(cut) = cuts.get(&run.epoch) {
-            return Some(cut.clone());
+        let bare = &last.like().status.decision()?.cut;
+        let key = (last.inputs_address(), bare.tick, bare.fleet_version, bare.excluded.clone());
+        let mut cuts = self.cuts.lock().unwrap_or_else(PoisonError::into_inner);
+        if cuts.by_inputs.contains_key(&key) || cuts.inputs >= INHERITED_INPUTS_MAX {
+            return cuts.by_inputs.get(&key).cloned();
         }
-        let inputs = last.inputs().ok().filter(|it| cuts.len() * it.len() < INHERITED_INPUTS_MAX)?;
-        let cut = Arc::new(Cut { inputs, ..Cut::clone(&run.status.decision()?.cut) });
-        Some(cuts.entry(run.epoch).or_insert(cut).clone())
+        let cut = Arc::new(Cut { inputs: last.inputs().ok()?, ..Cut::clone(bare) });
+        cuts.inputs += cut.inputs.len();
+        Some(cuts.by_inputs.entry(key).or_insert(cut).clone())
     }
 
     fn last_certain(&self, rule: &str) -> Epoch {

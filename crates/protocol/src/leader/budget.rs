@@ -1,6 +1,6 @@
 //! How much work on statements each keyed rule may do in one step. What one has no use for goes to the others.
 
-use super::shares::{Offer, share_out};
+use super::shares::{Offer, put_off_later, share_out};
 use crate::monitor::ledger::LedgerMonitor;
 use crate::workers::{Cost, Crew};
 use crate::{SiteId, Workers};
@@ -90,6 +90,9 @@ impl Budget {
         let mut offers = Vec::from_iter(
             monitors.iter().map(|it| Offer { weight: self.weight(it).max(1), jobs: jobs(it) }),
         );
+        let mut slow = Vec::from_iter((0..monitors.len()).filter(|nth| monitors[*nth].cadence().is_slow));
+        slow.sort_by_key(|nth| monitors[*nth].precedence());
+        put_off_later(&mut offers, &slow, self.lanes, each, LEAST_PART);
         share_out(&mut offers, self.lanes, each, self.turn);
         offers
     }

@@ -69,13 +69,12 @@ impl Leader {
         };
         let crews = budget.crews(&monitors);
         monitors.iter_mut().zip(&crews).for_each(|(it, crew)| it.equip(*crew));
-        monitors.iter_mut().for_each(|it| it.excuse_unread(now));
         let read = budget.read(&mut monitors);
         let mut decoded = BTreeMap::new();
         for ((monitor, crew), read) in monitors.into_iter().zip(crews).zip(read) {
             // The book keeps up with the reading.
             monitor.equip(Crew { statements: crew.statements.max(read.min(budget.all())), ..crew });
-            monitor.note_unread(now);
+            monitor.excuse_unread(now);
             for (site, statements) in monitor.take_decoded() {
                 *decoded.entry(site).or_default() += statements;
             }

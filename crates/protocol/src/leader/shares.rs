@@ -18,6 +18,28 @@ impl Offer {
     }
 }
 
+/// Goes through some offers in an `order`, and once they would fill a step, drops the rest but for the `little` ones.
+///
+/// A round ends with steps that mostly wait for the sites. If all rules were read side by side, all would come to those at
+/// the same time, with the workers idle.
+pub(super) fn put_off_later(
+    offers: &mut [Offer],
+    order: &[usize],
+    lanes: usize,
+    mut each: usize,
+    little: usize,
+) {
+    let mut total = 0;
+    for &nth in order {
+        let offer = &mut offers[nth];
+        if total >= each.saturating_mul(lanes) && offer.statements() > little {
+            offer.jobs.clear();
+        }
+        total += offer.statements();
+        each = offer.jobs.iter().fold(each, |each, (_, cost)| each.max(cost.piece));
+    }
+}
+
 /// Cuts the offers down to about `each` statements for each lane. What one rule leaves of its share goes to the others.
 ///
 /// A piece that cannot be split may be longer than that. The step lasts as long in any case, so the other lanes then get
@@ -63,6 +85,22 @@ mod tests {
     #[test]
     fn no_lane_is_idle_beside_a_piece_that_cannot_be_split() {
         assert_eq!(shares([(1, 1, 1_000), (1, 999, 10)], 0), [1, 500]);
+    }
+
+    #[test]
+    fn later_rules_wait_only_if_earlier_ones_fill_the_step_and_they_have_much_to_do() {
+        let left = |first: (u32, usize)| {
+            let mut offers = [(99, 10), (1, 10), first, (99, 10)].map(|(jobs, size)| Offer {
+                weight: 1,
+                jobs: (0..jobs).map(|site| (SiteId(site), Cost { all: size, piece: size })).collect(),
+            });
+            put_off_later(&mut offers, &[2, 3, 0, 1], 6, 100, 10);
+            offers.map(|offer| offer.jobs.len())
+        };
+        assert_eq!(
+            [(60, 10), (59, 10), (1, 1_000)].map(left),
+            [[0, 1, 60, 0], [0, 1, 59, 99], [99, 1, 1, 99]]
+        );
     }
 
     #[test]

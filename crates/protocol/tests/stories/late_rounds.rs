@@ -8,7 +8,7 @@ use crate::floods::{ERRORS, junk};
 use crate::stage::{START_MS, Stage};
 use crate::tell::assert_first;
 
-fn progress(stage: &mut Stage) -> Progress {
+pub fn progress(stage: &mut Stage) -> Progress {
     let (leader, now) = stage.first();
     leader.progress(now).remove(0)
 }
@@ -243,7 +243,7 @@ fn a_key_pages_although_each_round_outlasts_the_sites_memory() {
 }
 
 /// The leader takes a step once in so many milliseconds, until then.
-fn crawl_until(stage: &mut Stage, step_ms: u64, seconds: f64) -> String {
+pub fn crawl_until(stage: &mut Stage, step_ms: u64, seconds: f64) -> String {
     // After a step of over a second, a leader first takes in what has come.
     let (mut said, rest_ms) = (String::new(), if step_ms > 1_000 { 50 } else { 10 });
     while let end = (stage.first().1.wall_ms - START_MS + step_ms - rest_ms) as f64 / 1e3
@@ -387,17 +387,19 @@ fn a_status_is_not_served_past_its_deadline_because_its_wait_began_late() {
 
 #[test]
 fn a_leader_with_no_pause_between_its_rounds_still_gives_a_storm_floors() {
-    let mut stage = Stage::keyed(1, ERRORS);
-    stage.set_bounds(Bounds { changes_per_step: 1_500, ..Default::default() });
-    let mut said = stage.run_to(5.0);
-    for seconds in 6..25 {
-        for (site, nth) in (0..3).flat_map(|site| (0..1_500).map(move |nth| (site, nth))) {
-            stage.set(site, &format!("c{nth}"), [100_000, 90_000].map(|sum| sum + i128::from(seconds)));
+    for (step_ms, has_no_pause) in [(500, false), (700, true), (900, true)] {
+        let mut stage = Stage::keyed(1, ERRORS);
+        stage.set_bounds(Bounds { changes_per_step: 1_500, ..Default::default() });
+        let mut said = stage.run_to(5.0);
+        for seconds in 6..25 {
+            for (site, nth) in (0..3).flat_map(|site| (0..1_500).map(move |nth| (site, nth))) {
+                stage.set(site, &format!("c{nth}"), [100_000, 90_000].map(|sum| sum + i128::from(seconds)));
+            }
+            said += &crawl_until(&mut stage, step_ms, f64::from(seconds));
         }
-        said += &crawl_until(&mut stage, 500, f64::from(seconds));
+        assert_eq!((stage.has_paged(), said.contains("stay at")), (true, has_no_pause));
+        assert!(progress(&mut stage).pushed_keys < 300);
     }
-    assert!(stage.has_paged() && said.contains("stay at"));
-    assert!(progress(&mut stage).pushed_keys < 300);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 #![allow(clippy::cast_possible_truncation, clippy::unwrap_used, reason = "a test makes its own data")]
 
 mod absences;
+mod busy_leader;
 mod deferred_replies;
 mod edit_checks;
 mod edit_costs;

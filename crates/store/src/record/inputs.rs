@@ -22,6 +22,10 @@ impl PackedInputs {
         Ok(Self(postcard::to_stdvec(&Columns::of(rows))?.into()))
     }
 
+    pub(crate) fn address(&self) -> usize {
+        self.0.as_ptr().addr()
+    }
+
     /// Each site's inputs.
     pub fn unpack(&self) -> anyhow::Result<Vec<Inputs>> {
         Ok(postcard::from_bytes::<Columns>(&self.0).context("a stored cut is damaged")?.rows())

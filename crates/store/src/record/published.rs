@@ -103,6 +103,11 @@ impl Published {
         self.0.first().stamp
     }
 
+    /// Changes that share the bytes of their inputs have the same, for as long as they are kept.
+    pub(crate) fn inputs_address(&self) -> usize {
+        self.0.first().inputs.own.as_ref().map_or(0, PackedInputs::address)
+    }
+
     /// The inputs of the change's cut; none if it has no cut.
     pub fn inputs(&self) -> anyhow::Result<Vec<Inputs>> {
         self.0.first().inputs.own.as_ref().map_or(Ok(Vec::new()), PackedInputs::unpack)

@@ -1,30 +1,28 @@
 //! A site is not late while the leader has no time for its reports.
 
-use std::ops::Range;
+use crate::Now;
 
 /// Those reports may be what takes the time, so there is a limit.
 const MOST_EXCUSED_MS: u64 = 60_000;
 
-/// The time in this round for which the leader has left one site's reports unread.
+/// When the leader last kept one site waiting in this round, on the steady clock.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Excuse {
-    total_ms: u64,
-    /// Its end, on the steady clock.
     until_ms: u64,
 }
 
 impl Excuse {
-    pub fn extend(&mut self, unread_ms: Range<u64>) {
-        self.total_ms += unread_ms.end.saturating_sub(unread_ms.start.max(self.until_ms));
-        self.until_ms = unread_ms.end;
+    pub fn extend(&mut self, now: Now) {
+        self.until_ms = now.steady_ms;
     }
 
     pub fn until_ms(self) -> u64 {
         self.until_ms
     }
 
-    /// Since when it has been the site's own fault that it owes what it has since then.
+    /// Since when it has been the site's own fault that it owes what it has since then. What it took before it was kept
+    /// waiting does not count, since that may be all that it owes.
     pub fn put_off(self, since_ms: u64) -> u64 {
-        self.until_ms.clamp(since_ms, since_ms + self.total_ms.min(MOST_EXCUSED_MS))
+        self.until_ms.clamp(since_ms, since_ms + MOST_EXCUSED_MS)
     }
 }

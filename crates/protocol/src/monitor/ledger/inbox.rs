@@ -116,8 +116,6 @@ pub(super) struct Inbox {
     memory: usize,
     /// See [`Bounds::inbox_bytes`](crate::Bounds::inbox_bytes).
     most_memory: usize,
-    /// When the last step was, on the steady clock, if it left some.
-    left_ms: Option<u64>,
     /// The statements that each site's reports have had in this step.
     decoded: Vec<(SiteId, usize)>,
 }
@@ -191,17 +189,13 @@ impl LedgerMonitor {
         self.prover.is_out_of_time
     }
 
-    /// Call it before each step's reading. Time that passes with a site's reports left unread is not its fault.
+    /// Call it after each step's reading. Time that passes with a site's reports left unread is not its fault.
     pub fn excuse_unread(&mut self, now: Now) {
-        if let Some(left_ms) = self.prover.inbox.left_ms {
-            let unread = self.prover.feeds.values_mut().filter(|feed| feed.is_in_inbox);
-            unread.for_each(|feed| feed.excuse.extend(left_ms..now.steady_ms));
-        }
-    }
-
-    /// Call it after each step's reading.
-    pub fn note_unread(&mut self, now: Now) {
-        self.prover.inbox.left_ms = self.prover.inbox.has_any().then_some(now.steady_ms);
+        let LedgerProver { inbox, feeds, .. } = &mut self.prover;
+        inbox
+            .queues
+            .keys()
+            .for_each(|site| _ = feeds.entry(*site).and_modify(|feed| feed.excuse.extend(now)));
     }
 
     /// The sites that it would read now, each with about what that costs. Those that the round awaits come first, and
@@ -293,7 +287,6 @@ impl Inbox {
     /// Drops the reports of a site that has left the rule.
     pub fn forget(&mut self, site: SiteId) {
         self.take(site);
-        self.left_ms = self.left_ms.filter(|_| self.has_any());
     }
 
     /// Has a later step read the frames that a feed has had no time for.

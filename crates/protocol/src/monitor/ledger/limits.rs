@@ -41,7 +41,7 @@ struct Lacking {
     /// That one, and those that have come into force since.
     editions: Vec<Arc<Listing>>,
     /// Each with when it asked, on the steady clock.
-    streams: BTreeMap<SiteId, (StreamId, u64)>,
+    streams: BTreeMap<SiteId, StreamId>,
 }
 
 impl Editions {
@@ -58,10 +58,10 @@ impl Editions {
     }
 
     /// A site has not, and is to be sent all of them.
-    pub fn note_lack(&mut self, now: Now, site: SiteId, stream: StreamId) {
+    pub fn note_lack(&mut self, site: SiteId, stream: StreamId) {
         let Some(listing) = &self.in_force else { return };
         let first = || Lacking { editions: vec![listing.clone()], streams: BTreeMap::new() };
-        self.lacking.get_or_insert_with(first).streams.insert(site, (stream, now.steady_ms));
+        self.lacking.get_or_insert_with(first).streams.insert(site, stream);
     }
 
     fn advance(&mut self, listing: Arc<Listing>) {
@@ -138,10 +138,10 @@ impl LedgerProver {
     fn send_lacking_limits(&mut self, now: Now) {
         let Some(Lacking { editions, streams }) = &self.limits.lacking else { return };
         let whole = editions[0].whole.get();
-        for (site, (stream, since_ms)) in streams {
+        for (site, stream) in streams {
             let Some(feed) = self.feeds.get_mut(site).filter(|feed| feed.id() == *stream) else { continue };
             let Some(whole) = whole else {
-                feed.excuse.extend(*since_ms..now.steady_ms);
+                feed.excuse.extend(now);
                 continue;
             };
             feed.write_limits(whole);

@@ -1,6 +1,6 @@
 //! Rules with a long `for` take each step of a round together, so that one order and one reply serve them all.
 
-use super::{LedgerProver, Phase};
+use super::{LedgerMonitor, LedgerProver, Phase};
 use crate::Now;
 
 /// A rule waits for the others until this long after its round's tick, for each step up to its next.
@@ -12,6 +12,14 @@ pub(crate) struct Stage {
     steps: u32,
     /// Whether it is about to take the next.
     is_ready: bool,
+}
+
+impl LedgerMonitor {
+    /// On a busy leader the least goes first: the rule whose statuses end soonest, and among equals the one with the most keys
+    /// near its limit, since that has the most steps ahead of it.
+    pub fn precedence(&self) -> impl Ord + use<> {
+        (self.validity.map(|it| it.until_unix_ms), std::cmp::Reverse(self.prover.pushed.len()))
+    }
 }
 
 impl LedgerProver {

@@ -228,7 +228,7 @@ impl LedgerMonitor {
         prover.untrimmed.grow_and_insert(site.index());
         prover.inbox.note_rest(now, site, feed);
         if brought.lacks_limits {
-            prover.limits.note_lack(now, site, feed.id());
+            prover.limits.note_lack(site, feed.id());
         }
         let window = RELAYED_BYTES as u64;
         let stream = feed.stream();

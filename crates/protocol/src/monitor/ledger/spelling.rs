@@ -48,7 +48,7 @@ impl LedgerMonitor {
         let most = IDS_PER_SITE * self.prover.feeds.len();
         let (mut work, mut overdue) = (0, Vec::new());
         for (site, (since_ms, bytes)) in waiting {
-            self.prover.feeds.entry(site).and_modify(|feed| feed.excuse.extend(since_ms..now.steady_ms));
+            self.prover.feeds.entry(site).and_modify(|feed| feed.excuse.extend(now));
             let is_full = asked.len() >= LEAST_SITES && asked.iter().sum::<usize>() >= most;
             let may_wait = self.prover.cadence.is_slow && now.steady_ms < since_ms + TURN_MS;
             if !may_wait && work < self.prover.crew.statements {
