@@ -56,8 +56,16 @@ They are release builds on four cores of a busy machine, run alternately, and ev
 
 So backdating by itself costs a tenth, and only while it lasts. That is why a batch under 2 s old counts as new: steady input stays on the path of the pane that is growing.
 
+The same was measured again at 16f3a3da, on an idle machine with 16 cores for each site, in four alternate runs. Every alert's value was exact.
+
+| | Runs | Against the median of b222729a |
+|---|---|--:|
+| b222729a | 1.211, 1.264, 1.275, 1.307 | |
+| No batch is backdated | 1.283, 1.144, 1.328, 1.453 | +3%, which is within the spread |
+| Eight named sources, and every batch is 5 s old | 1.435, 1.277, 1.461, 1.539 | +14% |
+
 A backtest of a log of 993 MB, with 5.2 million lines, takes 11 s and 68 MB under a plain rule. Reversed it takes 52 MB, and as one JSON array 59 MB, with the same changes at its end.
-With a rule over 100,000 keys as well it takes 209 MB. That was 524 MB while the oracle kept a row for every key in each of its last 64 ticks.
+With a rule over 100,000 keys as well it takes 209 MB. A fresh log of 1,050 MB with uneven keys took 207 MB. That was 524 MB while the oracle kept a row for every key in each of its last 64 ticks.
 
 ## How it is checked
 

@@ -103,6 +103,12 @@ The question travels as one of `explain` does, under the id 0, so a standby of b
 A gap for it would have to be unseen, which lets one new site make a comparison with last week UNCERTAIN for a week, or refused, which forbids nothing.
 So each report says since when the site has input, for as long as a rule looks further back, and the leader takes the earliest.
 
+## What it costs on the wire
+
+Four sites of `safezone local` had steady input for one calm rule, and we read the coordinator's `safezone_link_bytes_total` over 180 s. With 30 named sources at each, 80 reports took 1,029 bytes.
+With the same records under no name, 82 took 697. With 126 bytes for each packet, that is 138.9 against 134.5 for a report, or 3.3% more.
+A site's reports do not depend on the other sites, so we take that to hold for 800 sites and 24,000 sources. That fleet was not run.
+
 ## The oracle
 
 `gaps_lack_exactly_what_the_sources_have_not_delivered` keeps a bit for each tick that each of five uneven sources has delivered. It pauses and restarts them, with and without their state,
