@@ -184,7 +184,10 @@ impl Incidents<'_> {
 
     /// Rule 7: a held page is open again, so that no new one will follow.
     fn judge_reopening(&self, span: &Span, awaited: &[usize], look: &Look) -> Result<(), Failure> {
-        let is_the_old_failure = self.may_not_seem_back(span, look)
+        // A key that only those sites know is across for their absence alone.
+        let may_be_deserted = self.alert.is_key && self.may_see(look, Lean::Empty);
+        let is_the_old_failure = (!self.are_all_away(awaited, look).must || may_be_deserted)
+            && self.may_not_seem_back(span, look)
             && (self.may_see(look, Lean::NotAcross)
                 || self.may_fill_without(span, awaited, look, Lean::NotAcross));
         if is_the_old_failure || !self.is_held_for_a_site(span, look).must {
