@@ -643,6 +643,11 @@ def restore_during_an_incident(it: Scene) -> None:
     back_up(it)
     time.sleep(6)
     restore(it)
+    # The store no longer knows that the failure began after the dead site had left, so that site may explain it.
+    time.sleep(SETTLES_S)
+    for name, pages in it.pages.items():
+        it.expect([page.resolved > it.now() for page in pages.all] == [True, True], f"{name} should hold only the old pages: {pages.all}")
+    it.start(it.sites[SITES - 1])
     # It may have ended and begun again since the backup, so a new incident takes its place.
     it.expect_pages(ERRORS, 2, 1)
 
@@ -722,7 +727,8 @@ def new_field_is_taken_back(it: Scene) -> None:
 
 @story()
 def failure_begins_before_a_switch(it: Scene) -> None:
-    begin(it, errors('for = "10s"'))
+    it.apply(errors('for = "10s"'))
+    time.sleep(9)
     it.apply(errors('for = "10s"', "mean(status >= 500)"), WITH_STATUS.replace('failed = { type = "number" }\n', ""))
     it.fail(0)
     it.expect_pages(ERRORS, 0, 0, 10)

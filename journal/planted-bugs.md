@@ -32,7 +32,7 @@ in `each_of_two_cuts_that_complete_together_is_published`, one site's answers fo
 ## After the five redesigns
 
 Three entries were no longer whole expressions of the right type. All bugs go into one build, so none could be tried, and `--check` did not notice, since it compiles nothing.
-With those mended, 36 of 43 were caught. Two more failed their tests for a new reason that is as good, and two had to be aimed at the new machine for pages.
+With those mended, 36 of 43 were caught. Two more failed their tests for a new reason that is as good, and two had to be aimed at the new machine for pages. That makes 40.
 
 Three still pass their tests: `an-open-key-does-not-limit-how-long-a-status-is-served`, `a-key-that-is-given-up-counts-as-settled` and `a-partial-finding-fires-a-keyed-rule`.
 Whether those lines have a second guard now, or the tests no longer reach them, was not traced.

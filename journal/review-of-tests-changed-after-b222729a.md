@@ -64,6 +64,7 @@ None of these changes failed any saved plan, or about 700 seeds of eleven kinds,
 | 23bd37af, a page's end waits for its status | Accepted, since the manual now says so. It widens what the checker admits |
 | 23bd37af, two expected failures of `absences.rs` | Accepted. One story's dead site had been answering. The other now lacks its whole window, and its old input, which lacks half, ends the page as a stated bias. So that bug is only partly mended |
 | b04aae5d, the checker dates a change by when it was made | Accepted. A replica may serve a change after the store has lost it |
+| 8a1f3814, `a_leader_with_no_pause_…` | Accepted. At its old pace the leader now gets a pause, so two slower paces have the old assertions |
 | 25d5b8c0, queries | Accepted. The stories of the group lookup went with it. No test now asks that a first look brings the last minute, since it no longer does |
 
 ## Changes that are justified
@@ -104,3 +105,4 @@ None of these changes failed any saved plan, or about 700 seeds of eleven kinds,
 - The pager's deleted tests and most of `world.rs`. Of `tests/delivery.rs`, only the changed assertions were read.
 - The tests of the connectors and of the site's sources, dating, windows and rejected lines. Only their names were compared.
 - The import's snapshots and `objectives.rs`.
+- The later changes to the tests of the dashboard and of a page's wording, which their author reports as new words and fields.
