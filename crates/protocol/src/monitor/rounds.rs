@@ -3,6 +3,9 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
+use safezone_rules::Rule;
+
 use super::past::Unjudged;
 use super::prover::{Round, Source};
 use super::slices::Work;
@@ -108,6 +111,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         // same, or else each return would put its alerts off by all of `for`.
         let changed = scope.away_since.max(if subject.cadence.is_slow { Tick(0) } else { scope.returned() });
         let has_its_sites = self.turnover.lets_wait_start(tick, changed, subject.cadence);
+        let (at_hand, gaps) = self.attendance(&round, scope);
         let basis = Basis {
             tick,
             cut: if let (Source::Cut(cut), false) = (&round.source, is_void) {
@@ -129,6 +133,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             crowded: Default::default(),
             store_lacks_edit: self.store_lacks(scope).is_some(),
             is_barred: scope.rests_on_lost_edit(self.rule()) || scope.lacks_some_past(self.rule(), tick),
+            lacks_openings_through: lacks_openings_through(self.rule(), tick, at_hand.len(), &gaps),
         };
         if round.is_of_all_keys {
             self.absences.words.note_round(tick);
@@ -147,7 +152,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 _ => self.latest = Some(basis.clone()),
             }
         }
-        self.follow_absences(&round, &basis, scope);
+        self.follow_absences(&round, &basis, scope, (&at_hand, &gaps));
         let has_met_all = round.is_of_all_keys && !is_void && !scope.present.is_empty();
         self.keys.begin(&mut round, &basis, has_met_all.then_some(self.absences.serial()));
         Work::judging(round, basis)
@@ -171,8 +176,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
         (inputs.map_or_else(|| scope.present.clone(), |all| all.iter().map(|it| it.site).collect()), gaps)
     }
 
-    fn follow_absences(&mut self, round: &Round, basis: &Basis, scope: &Scope) {
-        let ((at_hand, gaps), rule) = (self.attendance(round, scope), &**self.subject.names.rule());
+    fn follow_absences(
+        &mut self,
+        round: &Round,
+        basis: &Basis,
+        scope: &Scope,
+        (at_hand, gaps): (&[SiteId], &BTreeMap<SiteId, Gaps>),
+    ) {
+        let rule = &**self.subject.names.rule();
         // A keyed rule's prover keeps a site's sums only from a round of all keys.
         let has_sums = match rule.is_keyed() {
             true => {
@@ -181,7 +192,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             false => basis.cut.is_some(),
         };
         let has_sums_of = |site| self.prover.has_sums_of(site);
-        self.absences.follow((rule, scope, round.tick), &at_hand, &gaps, has_sums.then_some(&has_sums_of));
+        self.absences.follow((rule, scope, round.tick), at_hand, gaps, has_sums.then_some(&has_sums_of));
     }
 
     /// Has the alerts take in a round's findings, with the last words of the sites that those lack.
@@ -238,4 +249,21 @@ impl<P: Prover + ?Sized> Monitor<P> {
             first: old.map_or(Some(round.tick), |cover| cover.first),
         });
     }
+}
+
+/// After an edit, sites sum afresh what their logs still have. If most of those `at_hand` lack the start of a window, this is the
+/// last tick at which a page could have opened for records from that part.
+fn lacks_openings_through(
+    rule: &Rule,
+    tick: Tick,
+    at_hand: usize,
+    gaps: &BTreeMap<SiteId, Gaps>,
+) -> Option<Tick> {
+    let through = |gaps: &Gaps| {
+        let lost = gaps.iter().filter(|gap| matches!(gap.cause, Caveat::ShortLog | Caveat::LacksField(_)));
+        let through = lost.map(|gap| gap.through).max()?;
+        let windows = rule.windows.iter().filter(|window| window.ticks_at(tick.0).start <= through.0);
+        windows.map(|window| through + window.offset_ticks).max()
+    };
+    gaps.values().filter_map(through).sorted().rev().nth(at_hand / 2)
 }

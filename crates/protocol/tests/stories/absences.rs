@@ -772,6 +772,32 @@ fn a_takeover_just_after_a_sites_restart_pages_no_low_total() {
     }
 }
 
+/// The sites' logs have ten minutes.
+#[test]
+fn an_edit_keeps_a_page_open_until_the_records_that_opened_it_and_that_the_logs_lack_have_left() {
+    for value in ["mean(x)[15m]", "mean(x)[10m] offset 5m"] {
+        for (sites_that_lack_them, is_kept) in [(3, true), (1, false)] {
+            let config =
+                format!("fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = '{value}'\nabove = 0.1");
+            let mut stage = staged(&config, [1; 3]);
+            set_totals(&mut stage, [500; 3]);
+            let edit_s = if value.contains("offset") { 400.0 } else { 700.0 };
+            stage.run_to(edit_s);
+            stage.apply_rules(&format!("{config}\nwhere = 'x >= 0'"));
+            let gaps = Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(edit_s) - 6_000);
+            stage.gaps[..sites_that_lack_them].fill(gaps);
+            set_totals(&mut stage, [1; 3]);
+            stage.run_to(edit_s + 100.0);
+            stage.restore(stage.back_up());
+            stage.run_to(edit_s + 290.0);
+            assert_eq!(told(&stage) == ["firing"], is_kept, "{value}");
+            stage.gaps = Default::default();
+            stage.run_to(edit_s + 305.0);
+            assert_eq!(told(&stage), ["firing", "resolved"], "{value}");
+        }
+    }
+}
+
 /// The logs have all but so many seconds of the window.
 fn told_after_an_edit_with_logs_that_lack(seconds: u64) -> Vec<&'static str> {
     let config =

@@ -24,6 +24,20 @@ fn a_takeover_or_a_restart_of_every_coordinator_repeats_nothing() {
     world.assert_right(&BTreeSet::new());
 }
 
+/// See journal/bugs/relabelled-page-stays-open-at-a-webhook.md.
+#[test]
+#[should_panic(expected = "at the webhook")]
+fn a_page_that_is_relabelled_just_before_every_coordinator_dies_leaves_no_copy_open_at_a_webhook() {
+    let mut world = World::new();
+    (world.saves_notes, world.alertmanager) = (false, always(DOWN));
+    world.turn("keyed", 0..1);
+    world.run(50);
+    world.relabel("team = 'second'");
+    world.restart_all();
+    world.settle();
+    world.assert_right(&Default::default());
+}
+
 #[test]
 fn what_waits_outlasts_the_history_an_edit_of_labels_and_a_restart_of_every_coordinator() {
     let mut world = World::new();
