@@ -21,12 +21,10 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A window that is shortened to finer steps is UNCERTAIN for its new length](finer-steps-are-in-doubt.md)
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [After a flood, old customers that begin to fail never fire](flood-elsewhere-hides-old-hosts.md)
-- [After a restore, a page that had opened since the backup resolved while its failure went on](forgotten-page-resolves-on-a-safe-that-lacks-input.md)
 - [A healthy customer paged because a full site had turned its records away](full-site-pages-a-healthy-customer.md)
 - [A gap pages a comparison of two windows](gap-pages-a-comparison-of-windows.md)
 - [HAProxy's lines with long URLs are rejected](haproxy-lines-with-long-urls-are-rejected.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
-- [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](key-that-found-room-waits-out-its-for.md)
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
@@ -44,7 +42,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
 - [A site on a new disk ends the page of a slight failure](new-disk-ends-a-slight-failure.md)
 - [A site's new disk hides a new key's failure elsewhere](new-disk-hides-a-new-keys-failure.md)
-- [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
 - [A new site was SAFE over records that its old seed file had not weighed](old-seed-file-weighs-records-otherwise.md)
 - [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
 - [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
@@ -52,7 +49,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Some pages still open or end while the data stand still](pages-still-open-or-end-on-still-data.md)
 - [A lone coordinator's fast clock ends a maintenance for a moment](presumed-time-ends-maintenance.md)
 - [Rare seeds give a wrong page or status](rare-wrong-pages.md)
-- [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
 - [A restart withholds the page of a real fall](restart-withholds-a-real-fall.md)
 - [A finding can be late if the majority returns with a coordinator that cannot read the store](restart-without-the-store-delays-the-majority.md)
 - [A metric's first burst was dropped](scrape-drops-a-metrics-first-burst.md)
@@ -65,16 +61,21 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](two-edits-prolong-the-doubt-after-a-flood.md)
 - [An upgrade from ff81bee6 pages falsely if a site is away](upgrade-beside-an-absent-site-pages.md)
-- [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
 - [A site that woke from a pause paged a fall](woken-site-pages-a-fall.md)
+- [A page that is relabelled just before every coordinator dies stays open at a webhook](relabelled-page-stays-open-at-a-webhook.md)
 
 ## Limits
 
+- [A customer's resolution can wait at a webhook behind a flood of its rule](resolution-waits-behind-a-flood.md)
+- [An incident that opens with a storm waits in its backlog](incident-that-opens-with-a-storm-waits-in-it.md)
+- [Upgrading `scrape` pages for its old `instance`](upgrading-scrape-pages-for-its-old-instance.md)
 - [A webhook that takes over a second no longer gets one page at a time](slow-webhook-gets-several-requests.md)
 
 ## Fixed
 
 - [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
+- [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
+- [After a restore, a page that had opened since the backup resolved while its failure went on](forgotten-page-resolves-on-a-safe-that-lacks-input.md)
 - [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
 - [Under a short lease, keys went on firing](short-lease-keeps-keys-firing.md)
 - [An incident that ends just after a restore resolves up to 2 s late at Alertmanager](adopted-page-is-shown-for-2-s-again.md)

@@ -10,5 +10,9 @@
 
 **What was weighed.** Holding the page until the whole window is covered. But an operator who mends a false page of a rule with a window of a day, by a `where`, would then keep it for a day. The sums do not say whether a failure was filtered out or lies in the part that is lacking, so the rest is a bias.
 
+**That still resolved the usual case**, which b222729a had kept open: a window of an hour, ten minutes of log, and a failure of 20 minutes ago. So a page also stays open while most sites lack the part of the window in which it opened, counted back by its `offset`.
+That takes no stored state. The operator above keeps a false page that is older than the logs, and can end it by renaming the rule.
+The test is `an_edit_keeps_a_page_open_until_the_records_that_opened_it_and_that_the_logs_lack_have_left`.
+
 **Tests.** `an_edit_resolves_no_page_whose_failure_is_in_a_past_that_the_log_lacks` was expected to fail, with logs that covered five minutes of ten. It now has logs that cover none. Its old input is `a_page_ends_once_its_edited_rule_is_back_over_unseen_for_of_its_window`, which expects the bias.
 `a_page_goes_on_while_the_window_of_its_edited_rule_fills` has the total.

@@ -1,6 +1,6 @@
 # An incident that opens with a storm waits in its backlog
 
-**Partly fixed** by [the pager's cells](../pager-cells.md). With `--webhook-concurrency 100` the thousand pages are in time, and otherwise the rule's summary goes first. A group's own page still waits among those that opened with it. The tests are `a_thousand_pages_of_a_fifth_of_a_second_are_taken_in_time_at_the_declared_concurrency` and `a_storm_leaves_worst_first_behind_its_summary_which_resolves_once_every_group_has_a_page`.
+**A stated limit** since [the pager's cells](../pager-cells.md). With `--webhook-concurrency 100` the thousand pages are in time, and otherwise the rule's summary goes first. A group's own page still waits among those that opened with it. The tests are `a_thousand_pages_of_a_fifth_of_a_second_are_taken_in_time_at_the_declared_concurrency` and `a_storm_leaves_worst_first_behind_its_summary_which_resolves_once_every_group_has_a_page`.
 
 The rest of this page describes the bug as it stood at `b222729a`.
 

@@ -1,6 +1,6 @@
 # A customer's resolution can wait at a webhook behind a flood of its rule
 
-**Partly fixed** by [the pager's cells](../pager-cells.md). The keys of a table go first. Among keys that look alike, no order can favour one. The test is `a_tables_key_pages_and_resolves_before_a_flood_that_looks_just_like_it`.
+**A stated bias** since [the pager's cells](../pager-cells.md). The keys of a table go first. Among keys that look alike, no order can favour one. The test is `a_tables_key_pages_and_resolves_before_a_flood_that_looks_just_like_it`.
 
 The rest of this page describes the bug as it stood at `b222729a`.
 

@@ -89,3 +89,7 @@ So the new leader most likely found all of them on its first cut, and to the pag
 
 The second was not traced. The storm's own changes reached the stream from 19.7 s on, so the new leader most likely found the key on the storm's cut. Its page then has the storm's moment, and is not among the worst 100.
 To tell them apart, an incident would need the tick at which its key crossed, and not the one at which a leader found it. That run was ended before its check of every key.
+
+**The pager's share, on real processes.** 300,000 keys fired at two sites, and most of their pages still waited for a webhook that took 5 ms over each. The leader was killed three times, and six keys crossed in the 4 s after each kill.
+All 18 reached that webhook within 0.15 s of their changes, and a stand-in for Alertmanager that took 0.3 s over a request within 0.45 s. But the new leader made those changes only 9.9 s after the kill, since no stream went on from its mirror.
+That was one run of a test build on four busy cores.
