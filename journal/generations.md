@@ -78,6 +78,6 @@ that no incident crosses into it, and that nobody leads in the old generation on
 
 **One script gave way.** `restore_resolves_a_firing_page` failed on any resolution after a restore, and the old page must now resolve. A mended copy has the same workload, and watches 15 s longer.
 It follows each incident that on-call is told of, and fails if none is open at any moment, if there is more than one repeat, or if an old page is left open. With `running` or `control` it allows no repeat.
-All four cases pass. With etcd restored, on-call had the new page 23.5 s after the restore, under a `for` of 20 s, and the old one's resolution 3 s later.
+It also fails if a page fires after its resolution, resolves twice, or is notified again unchanged. All four cases pass. With etcd restored, on-call had the new page 23.5 s after the restore, under a `for` of 20 s, and the old one's resolution 3 s later.
 
 A test on real processes found that `store save` still took a lost store in the second before its first claim. The API now goes by the coordinator's file until then.

@@ -80,3 +80,19 @@ which cannot say how fast their machine is, now set one summary aside and demand
 - The leader saved 1 MiB of notes for the million, and 4 to 7 MiB with 40 takeovers.
 - The earlier pager gave the stand-in 700,000 pages in 23 s, in a release build with no standby. No run compares the two like for like.
 - The sources of `notify`, without their tests, went from 9,734 lines to 7,922. **The aim was 7,500.** The migration from the earlier notes is 336 of them.
+
+## Why it is still over 7,500 lines
+
+It has 7,726, and the fall from 7,922 is only that blame has moved to `protocol`. Every file was then read for a mechanism that could go. None of these was removed, since each keeps a promise of b222729a's manual, and has a test.
+
+| Mechanism | Lines, about | Without it |
+|---|--:|---|
+| A leader that cannot reach its receivers gives way | 200 | No page comes, although a standby could send it |
+| `updates = "every-minute"` | 145 | A rule with that label notifies at each second of a storm |
+| Counting what a replica of Alertmanager has delivered | 100 | One that is stuck is never relieved |
+| More requests than the declared number while some are slow | 70 | A page on which a webhook hangs holds up every rule for 5 s |
+| Naming in each note the pages that may leave next | 60 | A storm that meets a takeover is never summed up |
+| Smaller requests after a timeout | 35 | Nothing reaches Alertmanager over a narrow line |
+| Ranking a large storm on another thread | 30 | Its words name the worst of its first 2,000 groups |
+
+Letting no page leave ahead of its note [was tried](bugs/relabelled-page-stays-open-at-a-webhook.md), and would save about 15.
