@@ -45,7 +45,16 @@ An outside benchmark runs ten keyed rules over 30,000 customers, with delays and
 | `b222729a`, release | 48 | 2.04 s | 1.49 s | yes |
 | With all four changes, a test build | 24 | 0.51 s | 1.52 s | yes |
 
-So at this size the old leader serves through its starvation, and the runs show no gain from giving way. Whether the 1.52 s came from giving way or from the busy cores was not traced. Nothing was measured at 800 sites.
+So at this size the old leader serves through its starvation, and the runs show no gain from giving way. Whether the 1.52 s came from giving way or from the busy cores was not traced.
+
+With its full 800 sites it ran on a quiet machine of 32 cores, once for each build, with the seed 1. Neither run was starved, and no healthy site was called missing.
+
+| Build | Takeover: plain, 3 s deadline, slow | Beside a starved leader |
+|---|--:|--:|
+| `b222729a` | 0.95, 1.10 and 2.81 s | 14.09 s |
+| `e2c6d3e2`, with all four changes | 0.93, 0.79 and 0.94 s | 2.75 s |
+
+[With a million customers](where-the-time-goes.md) the handover is of less use.
 
 ## Checks
 

@@ -77,15 +77,16 @@ class Log:
             last_tick, current, last_wait, since = latest[rule]
             if current.closed is None:
                 current.waits[last_wait] += round(1e3 * (at - since))
-        # A round that was given up for a later one is counted with that.
-        if rule not in latest or (last_tick != int(tick) and current.closed is not None):
+                # It was given up, or closed in the step that opened the next.
+                current.closed = at if last_tick != int(tick) else None
+        if rule not in latest or last_tick != int(tick):
             current = Round(rule, (int(tick) + 1) / 10 if rule in latest else at)
             current.waits["the round before"] = round(1e3 * max(0, at - current.began))
             self.rounds.append(current)
         for part in (0.5, 0.1, 0):
             if int(awaited) - int(unread) <= part * sites or steps != "0":
                 current.heard.setdefault(part, at)
-        if current.closed is None and silent != "-1":
+        if steps == "0" and int(awaited) - int(unread) == 1:
             current.last_site = int(silent)
         if current.closed is None and steps == "-1":
             current.closed = at
@@ -131,8 +132,8 @@ def cores(lines: Sequence[dict[str, Any]]) -> dict[str, float]:
 def print_rounds(title: str, rounds: list[Round], hosts: dict[int, str]) -> None:
     if not (rounds := [it for it in rounds if it.closed]):
         return
-    heard = [spread(it.heard[part] - it.began for it in rounds) for part in (0.5, 0.1, 0)]
-    print(f"  {len(rounds)} rounds of {title}: closed after {spread((it.closed or 0) - it.began for it in rounds)} s")
+    heard = [spread(it.heard[part] - it.began for it in rounds if part in it.heard) for part in (0.5, 0.1, 0)]
+    print(f"  {len(rounds)} rounds of {title}: ended after {spread((it.closed or 0) - it.began for it in rounds)} s")
     print(f"    updates of half of the sites {heard[0]}, of 90% {heard[1]}, of all {heard[2]}")
     print(f"    waited for: {shares(sum((it.waits for it in rounds), Counter()))}")
     last = Counter(it.last_site for it in rounds if it.last_site is not None)
