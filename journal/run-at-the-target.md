@@ -113,6 +113,8 @@ Each figure is the longest time, in seconds, for which polls found no answer: fo
 | `a870d754` | A million, 6311, the whole story | 5, 6 | 3, 0 | 7, 11 | Not read | 31 late, none wrong |
 | `83205b65` | 100,000, 6312, the whole story | 0, 0 | 2, 1 | 2, 6 | Not read | A host was lost with its record |
 
+[Two later runs](where-the-time-goes.md) have an entry of their own.
+
 - **The second run** had steps of 170 to 300 ms after its takeover, and one of 2.5 s, which cost the 3 s rule.
 - **The third** fitted the slices to the length of the last steps. But a step's fixed part was longer than the aim, so they shrank to their floor, and the rules got about two cores. A leader that is behind now takes whole slices.
 - **The fourth** [stalled in its cold start](leaders-cores.md#what-is-left), which the first three had not. Its seed differs too, so that may or may not be a regression.

@@ -1,6 +1,6 @@
 # Some bulk work was done outside the budget of the leader's step
 
-**Partly fixed.** Found by the outside review of ff81bee6, by reading. It is the likely cause of the stalls of up to 4 s at a cold start with a million keys, which were not run again.
+**Partly fixed.** Found by the outside review of ff81bee6, by reading. It is the likely cause of the stalls of up to 4 s at a cold start with a million keys. In [two later runs](../where-the-time-goes.md) the longest step of that start took 0.3 s.
 
 **Cause.** Leases, judging and publishing wait for the inputs that are queued, which is sound only while each input is cheap.
 

@@ -7,7 +7,7 @@ and [one that is overloaded now pages and catches up](../holding-the-sites.md). 
   But if a key fires already, and has no long `keep_firing_for`, its recovery may be due, and the whole rule still lapses. A question about one settled key is [answered for a round longer](../validity-of-a-key.md), and all through the storing of the storm.
 - **A new leader cuts every firing key if it has no proof of continuity**, as after an election of etcd. At the target that left slow rules without a status for 7 to 13 s, at `3ffa3949`. With the proof it [does not](../statuses-across-terms.md).
 - **Sites on probation are decoded on the leader's one driver.** That is [the likely reason](../leaders-cores.md#what-is-left) why no rule answered for 2 to 4 s, seven times in one cold start at the target. It has no test.
-- **A takeover with no mirror** has sites restate 55 million statements there. That has not been measured since sites are held.
+- **A takeover with no mirror** has sites restate 55 million statements there. One by a standby with a quarter of a mirror [began a collapse](../where-the-time-goes.md#what-the-first-run-showed).
 - **A wait starts late if it began at a tick that sites no longer have.** With the 3 s deadline that takes a round of over 4.5 s. Its page or its recovery is as much late. The old status [is no longer served meanwhile](late-wait-is-served-too-long.md).
 - **A site that returns during a round of over 45 s** no longer has its tick, so that round decides nothing. With the 3 s deadline, 4.5 s are enough.
 - **A site that dies** holds up a round with the 3 s deadline for 1.4 s. If a step follows, the rule has no status for a moment.
