@@ -47,6 +47,21 @@ Found by the model:
 
 The first version had 169,220 states with no fault at all. Taking the timers out of the member, into a watchdog whose suspicions the model raises at any moment, is what made it small.
 
+## The simulator
+
+    safezone-lab sim --pairs --seeds 0..400
+
+Every site is two machines that run the real member and watchdog, over a modelled copy of the log. A seed's own faults hit both, and 2 to 16 more hit one member each.
+In a third of the seeds only those are left, one at a time in each pair, over round trips of up to 60 ms. The checker then excuses nothing. A run ends only once every pair is in sync again.
+It has no clean stops, and takes a disk only from a pair that is in sync.
+
+The model says only that a pair heals once its faults are over. So it could not see what the first 150 seeds found:
+
+- **A member that can send, and not receive, won the lead and never knew.** Its site was missing for as long as that lasted, in 5 seeds. A member now has the leader call it after 250 ms of silence, and asks for the lead only once that call has come.
+- **An active member that hears the coordinators, and cannot reach them, is replaced late.** It hears the first calls, so its partner suspects nothing until TCP stalls. Statuses were UNCERTAIN for 0.1 to 0.6 s in 3 seeds, and once for 0.1 s with a cut both ways. This is not mended.
+  Failing over whenever a report goes unanswered would mend it, and would have every pair fail over under a leader that is overloaded.
+- **A disk that is lost just before a restore stops its pair**, in 2 of 100 seeds with `--restores`. For all that anyone knows, the lost part of the store had made that disk the only one. An operator must accept the loss. The simulated one does not, so those seeds fail.
+
 ## What is left
 
 - A member that starts on an old disk while its partner is down is caught only by the position that the site last reported.
@@ -55,4 +70,5 @@ The first version had 169,220 states with no fault at all. Taking the timers out
 - If a store is restored while no member serves, and no coordinator notices, the pair cannot change its members.
 - A standby that is ahead after both have lost power answers 503 until a coordinator leads.
 - Over a round trip of 200 ms to the leader, a failover for a pause may outlast the deadline of a cut.
+- A calm member's channel to a coordinator that has lost power is found dead only when it next asks, or after 230 s. Until then it hears none of that one's calls.
 - Turning a lone site into a pair restarts its process once.

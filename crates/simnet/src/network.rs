@@ -8,7 +8,7 @@ use rand::Rng;
 use crate::line::Line;
 use crate::pipe::Pipe;
 use crate::sender::{Packet, Sender};
-use crate::{Agenda, Node, PACKET_OVERHEAD_BYTES, Paths, Segment, Socket};
+use crate::{Agenda, Loss, Node, PACKET_OVERHEAD_BYTES, Paths, Segment, Socket};
 
 /// These are the daemons' settings.
 const CONNECT_TIMEOUT_MS: u64 = 1000;
@@ -244,8 +244,12 @@ impl Network {
 
     /// Whether one packet that a socket sends now gets past the walls and the dice.
     fn carries(&self, agenda: &mut impl Agenda, socket: Socket) -> bool {
-        let loss =
-            if self.is_between_peers(socket) { self.paths.peer_loss } else { self.paths.links.site_loss };
+        let loss = match (self.ends[socket.0].node, self.far_node(socket)) {
+            (Node::Coordinator(_), Node::Coordinator(_)) => self.paths.peer_loss,
+            // The members of a pair are in one place.
+            (Node::Site(_), Node::Site(_)) => Loss::NONE,
+            _ => self.paths.links.site_loss,
+        };
         self.passes(self.ends[socket.0].node, self.far_node(socket)) && !loss.strikes(agenda.rng())
     }
 

@@ -22,8 +22,8 @@ const HARMLESS_JAM_MS: u64 = 60;
 
 /// An episode that has begun and not ended.
 pub struct Active {
-    /// The node that it hit.
-    node: Option<Node>,
+    /// The nodes that it hit: both of a pair's, or else one at most.
+    nodes: Vec<Node>,
     /// The coordinator that it has made unfit to lead or to relay.
     pub lost: Option<Node>,
 }
@@ -31,13 +31,16 @@ pub struct Active {
 impl World<'_> {
     pub fn begin(&mut self, index: usize) {
         let Episode { fault, for_ms, .. } = &self.outside.plan.episodes[index];
-        let (node, now_ms) = (self.node_of(fault), self.outside.agenda.now_ms);
+        let (nodes, now_ms) = (self.nodes_of(fault), self.outside.agenda.now_ms);
+        let node = nodes.first().copied();
         // One process has one fate at a time.
         let is_exclusive =
             |fault: &Fault| matches!(fault, Fault::Kill(..) | Fault::PowerLoss(..) | Fault::Pause(_));
         let is_late_already =
             matches!(fault, Fault::LateInput(site, _) if self.sites[*site].late_percent > 0);
-        if is_late_already || is_exclusive(fault) && node.is_some_and(|node| self.stopped.contains(&node)) {
+        let is_second = |site| self.outside.plan.hits_only_members() && !self.is_in_sync(site);
+        let is_stopped = is_exclusive(fault) && nodes.iter().any(|node| self.stopped.contains(node));
+        if is_late_already || is_stopped || fault.pair().is_some_and(is_second) {
             self.episodes_left -= 1;
             return;
         }
@@ -56,11 +59,11 @@ impl World<'_> {
                 self.outside.lost_votes.push((coordinator, when.clone()));
             }
         }
-        let node = match node {
-            Some(node) => Some(self.hit_node(index, fault, node, when.clone())),
-            None => self.hit_fleet(index, fault, when.clone()),
+        let nodes = match node {
+            Some(_) => self.hit_nodes(index, fault, nodes, when.clone()),
+            None => Vec::from_iter(self.hit_fleet(index, fault, when.clone())),
         };
-        self.active.insert(index, Active { node, lost });
+        self.active.insert(index, Active { nodes, lost });
         if is_for_good {
             self.outside.reached.note(Sometimes::EndsWithMajority, true);
             self.count_as_over();
@@ -71,26 +74,35 @@ impl World<'_> {
     }
 
     pub fn end(&mut self, index: usize) {
-        let Some(Active { node, .. }) = self.active.remove(&index) else { return };
-        let fault = &self.outside.plan.episodes[index].fault;
-        let who = node.map_or(String::new(), |node| node.to_string());
+        let Some(Active { nodes, .. }) = self.active.remove(&index) else { return };
+        let plan = self.outside.plan;
+        let fault = &plan.episodes[index].fault;
+        let who = nodes.first().map_or(String::new(), |node| node.to_string());
         self.outside.agenda.tell(Detail::Story, who, format_args!("END   {}", describe(fault)));
         self.outside.network.walls.remove(&index);
-        match (fault, node) {
-            (Fault::Kill(..) | Fault::PowerLoss(..), Some(node)) => self.start(node),
-            (Fault::Pause(_), Some(node)) => self.resume(node),
-            (Fault::Duplicate(_) | Fault::Clone(_), Some(node)) => self.stop(node),
-            (Fault::Jam(..), Some(node)) => drop(self.outside.network.jams_ms.remove(&node)),
-            (Fault::ClockStep(_, by_ms), Some(node)) => self.clock_of(node).offset_ms -= by_ms,
-            (Fault::FullDisk(site), _) => self.sites[*site].is_disk_full = false,
-            (Fault::LateInput(site, _), _) => self.sites[*site].late_percent = 0,
+        match (fault, nodes.into_iter()) {
+            (Fault::Kill(..) | Fault::PowerLoss(..), nodes) => nodes.for_each(|node| self.start(node)),
+            (Fault::Pause(_), nodes) => nodes.for_each(|node| self.resume(node)),
+            (Fault::Duplicate(_) | Fault::Clone(_), nodes) => nodes.for_each(|node| self.stop(node)),
+            (Fault::Jam(..), nodes) => nodes.for_each(|node| _ = self.outside.network.jams_ms.remove(&node)),
+            (Fault::ClockStep(_, by_ms), nodes) => {
+                nodes.for_each(|node| self.clock_of(node).offset_ms -= by_ms)
+            }
+            (Fault::FullDisk(site), _) => {
+                plan.hosts_of(*site).for_each(|host| self.sites[host].is_disk_full = false)
+            }
+            (Fault::LateInput(site, _), _) => {
+                plan.hosts_of(*site).for_each(|host| self.sites[host].late_percent = 0)
+            }
             (Fault::Hostile(site, _), _) => {
-                self.sites[*site].lie = None;
-                if !self.stopped.contains(&Node::Site(*site)) {
-                    self.stop(Node::Site(*site));
-                    self.start(Node::Site(*site));
-                    let now_ms = self.outside.agenda.now_ms;
-                    self.outside.record.restarts.push(Restart { site: *site, when_ms: now_ms..now_ms });
+                for host in plan.hosts_of(*site) {
+                    self.sites[host].lie = None;
+                    if !self.stopped.contains(&Node::Site(host)) {
+                        self.stop(Node::Site(host));
+                        self.start(Node::Site(host));
+                        let now_ms = self.outside.agenda.now_ms;
+                        self.outside.record.restarts.push(Restart { site: *site, when_ms: now_ms..now_ms });
+                    }
                 }
             }
             (Fault::Drought(sites), _) => sites.iter().for_each(|site| self.droughts[*site] -= 1),
@@ -113,26 +125,21 @@ impl World<'_> {
         self.survey_reach();
     }
 
-    fn node_of(&self, fault: &Fault) -> Option<Node> {
-        use Fault::*;
-        let (Kill(target, _)
-        | PowerLoss(target, _)
-        | Pause(target)
-        | Isolate(target, _)
-        | CutSites(target, ..)
-        | CutPeers(target, _)
-        | CutStore(target)
-        | Reset(target, _)
-        | Jam(target, _)
-        | ClockStep(target, _)) = fault
-        else {
-            return None;
-        };
-        Some(match *target {
-            Target::Site(site) => Node::Site(site),
-            Target::Leader => Node::Coordinator(self.leader()),
-            Target::Standby(places) => Node::Coordinator((self.leader() + places) % self.replicas.len()),
-        })
+    fn nodes_of(&self, fault: &Fault) -> Vec<Node> {
+        match fault.target() {
+            None => Vec::new(),
+            Some(Target::Site(site)) => Vec::from_iter(self.machines_of(&[site])),
+            Some(Target::Active(site)) => vec![Node::Site(self.seats(site).0)],
+            Some(Target::Partner(site)) => vec![Node::Site(self.seats(site).1)],
+            Some(Target::Leader) => vec![Node::Coordinator(self.leader())],
+            Some(Target::Standby(places)) => {
+                vec![Node::Coordinator((self.leader() + places) % self.replicas.len())]
+            }
+        }
+    }
+
+    fn machines_of(&self, sites: &[usize]) -> BTreeSet<Node> {
+        sites.iter().flat_map(|site| self.outside.plan.hosts_of(*site)).map(Node::Site).collect()
     }
 
     fn unfits_coordinator(&self, fault: &Fault, node: Option<Node>) -> bool {
@@ -141,54 +148,61 @@ impl World<'_> {
         matches!(node, Some(Node::Coordinator(_))) && !is_harmless
     }
 
-    fn hit_node(&mut self, index: usize, fault: &Fault, node: Node, when: Range<u64>) -> Node {
-        let site_nodes = |sites: &[usize]| sites.iter().copied().map(Node::Site).collect::<BTreeSet<_>>();
+    fn hit_nodes(&mut self, index: usize, fault: &Fault, nodes: Vec<Node>, when: Range<u64>) -> Vec<Node> {
+        let (node, near) = (nodes[0], BTreeSet::from_iter(nodes.clone()));
+        let site = if let Node::Site(host) = node { Some(self.sites[host].site) } else { None };
         match fault {
             Fault::Kill(_, disk) | Fault::PowerLoss(_, disk) => {
-                self.outside.network.unpowered.extend(matches!(fault, Fault::PowerLoss(..)).then_some(node));
-                self.stop(node);
-                if let (Fault::PowerLoss(..), Node::Site(site)) = (fault, node) {
-                    self.sites[site].kept = None;
+                // Only an operator can give up what a pair has lost with its last good disk.
+                let is_last_disk =
+                    self.outside.plan.has_pairs && site.is_some_and(|site| !self.is_in_sync(site));
+                for &node in &nodes {
+                    self.outside
+                        .network
+                        .unpowered
+                        .extend(matches!(fault, Fault::PowerLoss(..)).then_some(node));
+                    self.stop(node);
+                    if let (Fault::PowerLoss(..), Node::Site(host)) = (fault, node) {
+                        self.sites[host].kept = None;
+                    }
                 }
-                if let Node::Site(site) = node {
-                    self.outside.record.restarts.push(Restart { site, when_ms: when.clone() });
-                }
-                self.swap_disk(node, *disk, when);
+                self.outside.record.restarts.extend(site.map(|site| Restart { site, when_ms: when.clone() }));
+                self.swap_disk(node, if is_last_disk { Disk::Intact } else { *disk }, when);
             }
-            Fault::Pause(_) => self.pause(node),
+            Fault::Pause(_) => nodes.iter().for_each(|node| self.pause(*node)),
             Fault::Isolate(_, way) => {
-                let sites = (0..self.sites.len()).map(Node::Site);
-                self.build_walls(
-                    index,
-                    [node].into(),
-                    sites.chain(self.coordinators()).chain([Node::Store]).collect(),
-                    *way,
-                );
+                let all =
+                    (0..self.sites.len()).map(Node::Site).chain(self.coordinators()).chain([Node::Store]);
+                let far = all.filter(|other| nodes.len() == 1 || !near.contains(other)).collect();
+                self.build_walls(index, near, far, *way);
             }
-            Fault::CutSites(_, sites, way) => self.build_walls(index, [node].into(), site_nodes(sites), *way),
-            Fault::CutPeers(_, way) => self.build_walls(index, [node].into(), self.coordinators(), *way),
-            Fault::CutStore(_) => self.build_walls(index, [node].into(), [Node::Store].into(), Way::Both),
+            Fault::CutSites(Target::Active(site) | Target::Partner(site), _, way) => {
+                self.build_walls(index, near, self.machines_of(&[*site]), *way);
+            }
+            Fault::CutSites(_, sites, way) => self.build_walls(index, near, self.machines_of(sites), *way),
+            Fault::CutPeers(_, way) => self.build_walls(index, near, self.coordinators(), *way),
+            Fault::CutStore(_) => self.build_walls(index, near, [Node::Store].into(), Way::Both),
             Fault::Reset(_, sites) => {
                 // For this instant the links are as good as cut, which matters if the site has no others.
-                self.build_walls(index, [node].into(), site_nodes(sites), Way::Both);
+                let far = self.machines_of(sites);
+                self.build_walls(index, near, far.clone(), Way::Both);
                 self.survey_reach();
-                self.outside.network.reset(&mut self.outside.agenda, node, &site_nodes(sites));
+                self.outside.network.reset(&mut self.outside.agenda, node, &far);
             }
             Fault::Jam(_, by_ms) => {
-                self.outside.network.jams_ms.insert(node, *by_ms);
-                let site = if let Node::Site(site) = node { Some(site) } else { None };
+                self.outside.network.jams_ms.extend(nodes.iter().map(|node| (*node, *by_ms)));
                 if let Node::Coordinator(coordinator) = node {
                     self.slow_coordinators.push((self.outside.record.faults.len(), coordinator));
                 }
                 self.note_fault(when.start..when.end + by_ms, FaultKind::Delayed { site, by_ms: *by_ms });
             }
             Fault::ClockStep(_, by_ms) => {
-                self.clock_of(node).offset_ms += by_ms;
+                nodes.iter().for_each(|node| self.clock_of(*node).offset_ms += by_ms);
                 self.count_wrong_clocks();
             }
             _ => unreachable!("{fault:?} has no target"),
         }
-        node
+        nodes
     }
 
     fn hit_fleet(&mut self, index: usize, fault: &Fault, when: Range<u64>) -> Option<Node> {
@@ -197,30 +211,29 @@ impl World<'_> {
             let is_total = matches!(fault, Fault::LateInput(_, 100));
             self.outside.record.refusals.push(Refusal { site, when_ms: when.clone(), is_total });
         }
+        let plan = self.outside.plan;
         match fault {
             Fault::IsolateSites(sites, way) => {
-                self.build_walls(
-                    index,
-                    sites.iter().copied().map(Node::Site).collect(),
-                    self.coordinators(),
-                    *way,
-                );
+                self.build_walls(index, self.machines_of(sites), self.coordinators(), *way);
             }
-            Fault::SlowDisk(site) => self.sites[*site].disk_busy_until_ms = when.end,
-            Fault::FullDisk(site) => self.sites[*site].is_disk_full = true,
-            Fault::Hostile(site, lie) => self.sites[*site].lie = Some(*lie),
+            Fault::SlowDisk(site) => self.active_machine(*site).disk_busy_until_ms = when.end,
+            Fault::FullDisk(site) => self.active_machine(*site).is_disk_full = true,
+            Fault::Hostile(site, lie) => {
+                plan.hosts_of(*site).for_each(|host| self.sites[host].lie = Some(*lie))
+            }
             Fault::Duplicate(site) => {
                 let host = SiteHost::new(&mut self.outside, Node::Site(self.sites.len()), *site);
                 return Some(self.start_duplicate(host, when));
             }
             Fault::Clone(site) => {
-                let host = self.sites[*site].cloned(&mut self.outside, Node::Site(self.sites.len()));
+                let host =
+                    self.sites[self.seats(*site).0].cloned(&mut self.outside, Node::Site(self.sites.len()));
                 self.outside.reached.cloned.insert(SiteId(*site as u32));
                 return Some(self.start_duplicate(host, when));
             }
             Fault::Drought(sites) => sites.iter().for_each(|site| self.droughts[*site] += 1),
             Fault::LateInput(site, percent) => {
-                self.sites[*site].late_percent = *percent;
+                plan.hosts_of(*site).for_each(|host| self.sites[host].late_percent = *percent);
                 self.healed_ms = self.healed_ms.max(when.end + LATE_SPAN_TICKS * TICK_MS);
             }
             Fault::Backlog(site, holdup) => {
@@ -249,6 +262,11 @@ impl World<'_> {
         None
     }
 
+    fn active_machine(&mut self, site: usize) -> &mut SiteHost {
+        let (host, _) = self.seats(site);
+        &mut self.sites[host]
+    }
+
     fn coordinators(&self) -> BTreeSet<Node> {
         (0..self.replicas.len()).map(Node::Coordinator).collect()
     }
@@ -274,6 +292,10 @@ impl World<'_> {
 
     fn swap_disk(&mut self, node: Node, disk: Disk, down: Range<u64>) {
         let Node::Site(site) = node else { return };
+        if self.outside.plan.has_pairs {
+            self.sites[site].swap_disk(&mut self.outside, disk);
+            return;
+        }
         let lacks_a_start = matches!(disk, Disk::Old(age_ms) if self.outside.agenda.now_ms - age_ms < self.sites[site].started_ms);
         if let Some((first, last)) = self.sites[site].swap_disk(&mut self.outside, disk) {
             // Nobody can tell how long the site went on before it stopped, so the doubt runs from its return.
@@ -304,6 +326,26 @@ impl World<'_> {
 
     pub fn longest_window_ms(&self) -> u64 {
         self.outside.configs.longest_window_ms()
+    }
+}
+
+impl Fault {
+    pub(super) fn target(&self) -> Option<Target> {
+        use Fault::*;
+        let (Kill(target, _)
+        | PowerLoss(target, _)
+        | Pause(target)
+        | Isolate(target, _)
+        | CutSites(target, ..)
+        | CutPeers(target, _)
+        | CutStore(target)
+        | Reset(target, _)
+        | Jam(target, _)
+        | ClockStep(target, _)) = self
+        else {
+            return None;
+        };
+        Some(*target)
     }
 }
 

@@ -19,6 +19,7 @@ mod key_visits;
 mod lies;
 mod network;
 mod operator;
+mod pairs;
 mod plan;
 mod policies;
 mod reach;

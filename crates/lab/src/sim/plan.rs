@@ -89,6 +89,10 @@ pub struct Plan {
     /// Gives every site the holes that its real sources find in its input.
     #[serde(default, skip_serializing_if = "is_default")]
     pub shippers: Option<super::Shippers>,
+    // Off by default, as in the product. `sim --pairs` turns it on. See journal/pairs.md.
+    /// Makes every site a pair.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_pairs: bool,
 }
 
 impl Plan {
@@ -119,6 +123,7 @@ impl Plan {
             keeps_served: false,
             has_checkpoints: false,
             shippers: None,
+            has_pairs: false,
         }
     }
 
@@ -227,8 +232,12 @@ pub enum Cue {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Target {
-    /// A site.
+    /// A site, with both members if it is a pair.
     Site(usize),
+    /// The member of this pair that is active at the time.
+    Active(usize),
+    /// Its other member.
+    Partner(usize),
     /// The coordinator that the store names as the leader at the time.
     Leader,
     /// The coordinator this many places after the leader.
@@ -273,9 +282,9 @@ pub enum Fault {
     Isolate(Target, Way),
     /// These sites are cut off from every coordinator.
     IsolateSites(Vec<usize>, Way),
-    /// These sites are cut off from one coordinator.
+    /// These sites are cut off from one coordinator. A member of a pair is cut off from its partner, and has no list.
     CutSites(Target, Vec<usize>, Way),
-    /// A coordinator is cut off from the other coordinators.
+    /// A coordinator, or a member of a pair, is cut off from the other coordinators.
     CutPeers(Target, Way),
     /// A coordinator is cut off from the store.
     CutStore(Target),

@@ -76,7 +76,7 @@ impl World<'_> {
 
     /// Looks again, for as long as links may be dying of a fault that has ended.
     pub fn watch_reach(&mut self) {
-        if self.is_recovering() || self.reach.iter().any(Option::is_some) {
+        if self.outside.plan.has_pairs || self.is_recovering() || self.reach.iter().any(Option::is_some) {
             self.survey_reach();
         }
     }
@@ -86,15 +86,26 @@ impl World<'_> {
     }
 
     fn reach_of(&self, site: usize) -> Option<FaultKind> {
-        let (node, network) = (Node::Site(site), &self.outside.network);
+        let plan = self.outside.plan;
+        if plan.has_pairs && plan.hits_only_members() {
+            return None;
+        }
+        let (active, partner) = self.seats(site);
+        let (node, network) = (Node::Site(active), &self.outside.network);
         let running =
             || (0..self.replicas.len()).map(Node::Coordinator).filter(|other| !self.stopped.contains(other));
-        let is_mute = self.stopped.contains(&node) || self.sites[site].lie.is_some();
-        if is_mute || !running().any(|other| network.passes(node, other)) {
+        let is_mute = |host| {
+            let is_cut_off = !running().any(|other| network.passes(Node::Site(host), other));
+            self.stopped.contains(&Node::Site(host)) || self.sites[host].lie.is_some() || is_cut_off
+        };
+        if is_mute(active) || !self.is_served(site) {
             // A duplicate can renew the lease that is in its name.
-            let has_duplicate = (self.reach.len()..self.sites.len())
-                .any(|host| self.sites[host].site == site && !self.stopped.contains(&Node::Site(host)));
-            return Some(if has_duplicate {
+            let has_duplicate = (0..self.sites.len()).any(|host| {
+                plan.is_duplicate(host)
+                    && self.sites[host].site == site
+                    && !self.stopped.contains(&Node::Site(host))
+            });
+            return Some(if has_duplicate || !is_mute(active) || !is_mute(partner) {
                 FaultKind::Impaired(site)
             } else {
                 FaultKind::Unreachable(site)
@@ -107,7 +118,7 @@ impl World<'_> {
         let is_recovering = self.is_recovering();
         let is_dead_end = |other: Node| {
             is_recovering
-                && matches!(other, Node::Coordinator(index) if self.sites[site].is_deceived_about(index, network))
+                && matches!(other, Node::Coordinator(index) if self.sites[active].is_deceived_about(index, network))
         };
         ways.all(is_dead_end).then_some(FaultKind::Impaired(site))
     }

@@ -1,5 +1,7 @@
 //! A coordinator's machine: the product's state machine, driven as the daemon drives it.
 
+mod members;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use safezone_coordinator::{CHECK_STORE_EVERY, SWEEP_EVERY};
 use safezone_protocol::coordinator::{Coordinator, Output, STEP_MS, STORE_WAIT_MS};
 use safezone_protocol::message::mirror::{Mirroring, Word};
 use safezone_protocol::message::{Directive, FromSite, Lane, PeerMessage, ToSite};
+use safezone_protocol::pair::Announcement;
 use safezone_protocol::store::Request;
 use safezone_protocol::timing::LEADER_HEARTBEAT_MS;
 use safezone_protocol::wire::max_report_bytes;
@@ -83,6 +86,8 @@ pub struct Process {
     sites: BTreeMap<SiteId, BTreeMap<Socket, Link<ToSite, FromSite>>>,
     /// The member that each of those links speaks for.
     ids: BTreeMap<Socket, SiteId>,
+    /// The channel of each member of a pair, with what it was last told.
+    members: BTreeMap<Socket, (SiteId, Option<Announcement>)>,
     /// The largest message that it takes from a site. As in the daemon, that never falls.
     max_report_bytes: usize,
     dialed: BTreeMap<(usize, Lane), (Link<PeerMessage, PeerMessage>, bool)>,
@@ -157,6 +162,7 @@ impl Replica {
             writer: Writer::new(self.id(), incarnation),
             sites,
             ids: BTreeMap::new(),
+            members: BTreeMap::new(),
             dialed,
             accepted,
             lanes: BTreeMap::new(),
@@ -362,6 +368,7 @@ impl Process {
         }
         self.machine.set_queue_delay(self.intake.delay_ms(outside.agenda.now_ms));
         self.machine.handle_step(now);
+        self.tell_members(outside);
         let (coverage, fleet) = (self.machine.coverage(now), &self.copy.stored.fleet);
         outside.listener.note_step(id.0.into(), outside.agenda.now_ms, coverage, fleet);
         self.view = self.machine.view(now);
@@ -418,6 +425,9 @@ impl Process {
         let Some(&site) = self.ids.get(&socket) else {
             return outside.network.close(&mut outside.agenda, socket);
         };
+        if outside.channels.contains(&socket) {
+            return self.handle_member(outside, now, (site, socket), segment);
+        }
         let is_member = self.has_read_store && self.is_member(site);
         let links = self.sites.entry(site).or_default();
         match (segment, links.get_mut(&socket)) {
@@ -459,7 +469,7 @@ impl Process {
                     .episodes
                     .iter()
                     .any(|it| matches!(it.fault, Fault::Hostile(liar, _) if liar == number));
-                if host == number && is_honest {
+                if !outside.plan.is_duplicate(host) && is_honest {
                     let when = (number, outside.agenda.now_ms, self.machine.coverage(now).next().is_some());
                     outside.listener.note_message(when, &report, &outside.configs);
                 }

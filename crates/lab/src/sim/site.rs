@@ -1,9 +1,13 @@
 //! A site's machine: the product's sequencer and state machine, over a modelled disk.
 
+mod copying;
+mod pair;
 mod sources;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -14,10 +18,12 @@ use safezone_protocol::{Caveat, CoordinatorId, Edition, LogId, Now, Span, Term, 
 use safezone_rules::{Batch, RuleSet};
 use safezone_simnet::{Link, Network, Node, Segment, Socket};
 use safezone_site::RECORD_TICKS;
-use safezone_site::sequencer::{Horizon, Sequencer, Unsynced};
+use safezone_site::sequencer::{Horizon, Sequencer, Synced, Unsynced};
 use safezone_site::sources::Claim;
 use safezone_site::window::{Fill, Pane, Stamp, Window};
 
+pub use self::copying::Parcel;
+pub use self::pair::{KEEPALIVE_MS, Pair};
 pub use self::sources::Shippers;
 use self::sources::{Coverage, Delivered};
 use super::Lie;
@@ -49,6 +55,7 @@ pub enum SiteTimer {
     Timeout,
     Fill,
     Dial(usize),
+    Member,
 }
 
 pub struct SiteHost {
@@ -68,6 +75,8 @@ pub struct SiteHost {
     pub lie: Option<Lie>,
     /// The fleet's time as its last process knew it, unless the machine has rebooted since.
     pub kept: Option<clock::Clock>,
+    /// Its part in a pair. The rest of it then runs only while it is active.
+    pub pair: Option<Pair>,
     node: Node,
     log: Log,
     time: SiteClock,
@@ -102,7 +111,7 @@ struct Log {
 }
 
 #[derive(Clone)]
-struct Entry {
+pub struct Entry {
     tick: Tick,
     /// Its date, if that is earlier.
     dated: Option<Tick>,
@@ -114,6 +123,8 @@ struct Entry {
     claim: Option<Arc<(Claim, Tick)>>,
     /// Those that it was taken under, and their first tick if an edit brought them.
     rules: (Arc<RuleSet>, Option<Tick>),
+    /// Its copies share this.
+    is_acknowledged: Rc<Cell<bool>>,
 }
 
 struct Process {
@@ -121,6 +132,8 @@ struct Process {
     sequencer: Sequencer,
     sources: Option<Coverage>,
     unsynced: VecDeque<(Unsynced, Entry)>,
+    /// Those that are on its own disk and wait for its partner's, each with its index in the log.
+    uncopied: VecDeque<(Synced, usize)>,
     /// The batches whose clients are waiting, by position.
     unanswered: BTreeMap<u64, Entry>,
     timeout_ms: Option<u64>,
@@ -142,6 +155,7 @@ impl SiteHost {
             backlog: Backlog::default(),
             lie: None,
             kept: None,
+            pair: None,
             node,
             log,
             time: SiteClock::guess(clock::Clock::new(0)),
@@ -172,14 +186,20 @@ impl SiteHost {
             late: 0,
             claim: None,
             rules: (self.log.rules.clone(), None),
+            is_acknowledged: Rc::default(),
         };
         entry.acknowledge(outside, self.site, self.log.id);
         self.log.entries.push(entry);
         self.log.sealed = tick;
     }
 
-    /// Starts the daemon, which first finds out the time.
+    /// Starts the daemon.
     pub fn start(&mut self, outside: &mut Outside) {
+        if self.pair.is_some() { self.start_member(outside) } else { self.start_site(outside) }
+    }
+
+    /// It first finds out the time.
+    fn start_site(&mut self, outside: &mut Outside) {
         let machine = self.clock.read(&outside.agenda);
         self.incarnation = outside.agenda.rng.random();
         self.started_ms = outside.agenda.now_ms;
@@ -231,6 +251,8 @@ impl SiteHost {
         sequencer.resume(log.sealed, 0);
         log.lost_through.into_iter().for_each(|tick| sequencer.window().note_loss(tick));
         sequencer.handle_horizon(Horizon::NONE);
+        let service = self.pair.as_ref().and_then(Pair::service);
+        service.into_iter().for_each(|service| sequencer.handle_promise(service.sealable()));
         let rules = sequencer.rules(now).clone();
         let (incarnation, tick, position) = (self.incarnation, sequencer.open_tick(), sequencer.position());
         let mut machine = Site::new(Boot {
@@ -245,7 +267,8 @@ impl SiteHost {
             edition: log.edition,
             witnessed: log.witnessed,
             rules,
-        });
+        })
+        .with_tenure(service.map(|service| service.tenure).unwrap_or_default());
         self.started_ms = outside.agenda.now_ms;
         match self.log.unheard_start {
             None => self.log.unheard_start = Some(Start { tick, position }),
@@ -262,12 +285,13 @@ impl SiteHost {
         for (coordinator, _) in self.links.iter().filter(|(_, (_, is_up))| *is_up) {
             machine.handle_link(now, CoordinatorId(*coordinator as u8), true);
         }
-        let (unsynced, unanswered) = Default::default();
+        let (unsynced, uncopied, unanswered) = Default::default();
         self.process = Some(Process {
             machine,
             sequencer,
             sources,
             unsynced,
+            uncopied,
             unanswered,
             timeout_ms: None,
             is_filling: false,
@@ -276,13 +300,28 @@ impl SiteHost {
         outside.wake(self.node, 0..=0, Input::Site(SiteTimer::Seal));
     }
 
-    /// Ends the process. Some of what it had not synced survives, and a client that asks again is told so.
+    /// Ends the process.
     pub fn stop(&mut self, outside: &mut Outside) {
+        self.pair.iter_mut().for_each(|pair| pair.driver = None);
+        self.stop_site(outside);
+    }
+
+    /// Some of what it had not synced survives, and a client that asks again is told so.
+    fn stop_site(&mut self, outside: &mut Outside) {
         (self.links, self.asking_since_ms) = Default::default();
         let Some(mut process) = self.process.take() else { return };
         self.kept = Some(self.time.clock());
         if let Some(hang) = self.hang.take().map(|index| &mut outside.record.faults[index]) {
             hang.until_ms = hang.until_ms.min(outside.agenda.now_ms);
+        }
+        // A pair's clients are told by whichever member is next active. Both disks sync at once, so a batch may be on the other alone.
+        if self.pair.is_some() {
+            let most =
+                if outside.network.unpowered.contains(&self.node) { process.uncopied.len() } else { 0 };
+            return self
+                .log
+                .entries
+                .truncate(self.log.entries.len() - outside.agenda.rng.random_range(0..=most));
         }
         // The planted bug loses input only if some write does not survive.
         let most = if outside.plan.acks_before_fsync { 0 } else { process.unsynced.len() };
@@ -298,6 +337,7 @@ impl SiteHost {
     /// Swaps the disk of a site that is down. Gives the first and last tick of the input that this loses.
     pub fn swap_disk(&mut self, outside: &mut Outside, disk: Disk) -> Option<(Tick, Tick)> {
         self.kept.take_if(|_| disk != Disk::Intact);
+        self.pair.iter_mut().for_each(|pair| pair.swap_disk(outside, disk));
         if disk != Disk::Intact {
             (self.log.checkpoint, self.log.sources, self.log.delivered) = Default::default();
         }
@@ -322,6 +362,11 @@ impl SiteHost {
     /// Whether it is counting on its connection to a coordinator, though the other end has given up or lost power.
     pub fn is_deceived_about(&self, coordinator: usize, network: &Network) -> bool {
         self.links.get(&coordinator).is_some_and(|(link, _)| network.is_half_open(link.socket))
+    }
+
+    /// Whether it has recovered its log, and reached some coordinator.
+    pub fn is_linked(&self) -> bool {
+        self.process.is_some() && self.links.values().any(|(_, is_up)| *is_up)
     }
 
     /// Takes what its shippers send in this tick, in which they may have a new batch. Says whether they hold that back.
@@ -361,8 +406,9 @@ impl SiteHost {
         let stamp = if claim.is_some() { Stamp::of_interval } else { Stamp::at };
         let claim = claim.map(|claim| Arc::new((claim, written)));
         let dated = stamp(process.sequencer.open_tick(), now.tick(), Some(own)).backdated();
+        let (batch, is_acknowledged) = (Arc::new(batch), Rc::default());
         let mut entry =
-            Entry { tick: Tick(0), dated, position: 0, batch: Arc::new(batch), late, claim, rules };
+            Entry { tick: Tick(0), dated, position: 0, batch, late, claim, rules, is_acknowledged };
         let pane = entry.pane(&entry.rules.0);
         let group = process.sequencer.stamp(now, vec![pane]);
         (entry.tick, entry.position) = (group.tick(), group.span().last);
@@ -388,6 +434,23 @@ impl SiteHost {
 
     pub fn handle_timer(&mut self, outside: &mut Outside, timer: SiteTimer) {
         match timer {
+            SiteTimer::Member => self.handle_member_timer(outside),
+            // It came during a pause, at whose end the member stopped serving.
+            _ if self.pair.as_ref().is_some_and(|pair| pair.tenure().is_none()) => {}
+            _ => self.handle_site_timer(outside, timer),
+        }
+        self.step_member(outside);
+    }
+
+    pub fn handle_segment(&mut self, outside: &mut Outside, socket: Socket, segment: Segment) {
+        if let Some(segment) = self.filter_segment(outside, socket, segment) {
+            self.handle_site_segment(outside, socket, segment);
+        }
+        self.step_member(outside);
+    }
+
+    fn handle_site_timer(&mut self, outside: &mut Outside, timer: SiteTimer) {
+        match timer {
             SiteTimer::AskTime => self.ask_time(outside),
             SiteTimer::Dial(coordinator) => {
                 let socket =
@@ -404,13 +467,22 @@ impl SiteHost {
                 let wait_ms = now.tick().end_ms() - now.unix_ms;
                 outside.wake(self.node, wait_ms..=wait_ms + 3, Input::Site(SiteTimer::Seal));
             }
-            SiteTimer::Sync => process.sync(&mut self.log, self.is_disk_full),
+            // The writer has one group under way at a time.
+            SiteTimer::Sync if !process.uncopied.is_empty() => {
+                outside.wake(self.node, 1..=10, Input::Site(SiteTimer::Sync));
+            }
+            SiteTimer::Sync => {
+                process.sync(&mut self.log, self.is_disk_full);
+                if self.pair.is_none() {
+                    process.release(&mut self.log, usize::MAX);
+                }
+            }
             SiteTimer::Timeout => {
                 process.timeout_ms = None;
                 process.machine.handle_timeout(now);
             }
             SiteTimer::Fill => process.fill(&self.log, outside.plan.has_checkpoints),
-            SiteTimer::AskTime | SiteTimer::Dial(_) => {}
+            SiteTimer::AskTime | SiteTimer::Dial(_) | SiteTimer::Member => {}
         }
         while let Some(mut sealed) =
             process.sequencer.poll_sealed(now, |rule, tick| process.machine.wants_groups(rule, tick))
@@ -426,7 +498,7 @@ impl SiteHost {
         self.carry_out(outside, now);
     }
 
-    pub fn handle_segment(&mut self, outside: &mut Outside, socket: Socket, segment: Segment) {
+    fn handle_site_segment(&mut self, outside: &mut Outside, socket: Socket, segment: Segment) {
         let (now, clocks) = (self.now(outside), self.clock.read(&outside.agenda));
         let Some((&from, (link, is_up))) = self.links.iter_mut().find(|(_, (link, _))| link.socket == socket)
         else {
@@ -485,7 +557,7 @@ impl SiteHost {
                         self.site,
                         report.clone(),
                     ));
-                    if self.lie.is_none() && self.node == Node::Site(self.site) {
+                    if self.lie.is_none() && (self.pair.is_some() || self.node == Node::Site(self.site)) {
                         outside.deliveries[self.site].sent = report.through;
                     }
                     if let Some((link, true)) = self.links.get_mut(&to.0.into()) {
@@ -552,9 +624,17 @@ impl Process {
         }
         for (group, entry) in self.unsynced.drain(..) {
             let Ok(synced) = group.sync(|_| Ok::<_, Infallible>(()));
-            self.sources.iter_mut().for_each(|sources| sources.deliver(&entry));
-            entry.claim.iter().for_each(|it| log.note_delivered(it.1));
+            self.uncopied.push_back((synced, log.entries.len()));
             log.entries.push(entry);
+        }
+    }
+
+    /// So many of the log's batches are on every disk that must have them.
+    fn release(&mut self, log: &mut Log, safe: usize) {
+        let count = self.uncopied.partition_point(|(_, index)| *index < safe);
+        for (synced, index) in self.uncopied.drain(..count) {
+            self.sources.iter_mut().for_each(|sources| sources.deliver(&log.entries[index]));
+            log.entries[index].claim.clone().into_iter().for_each(|it| log.note_delivered(it.1));
             self.sequencer.handle_synced(synced);
         }
     }
@@ -661,6 +741,9 @@ impl Entry {
     }
 
     fn acknowledge(&self, outside: &mut Outside, site: usize, log: LogId) {
+        if self.is_acknowledged.replace(true) {
+            return;
+        }
         outside
             .record
             .ledger

@@ -1,9 +1,10 @@
 //! The loop that hands each event to its part of the world.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::ops::RangeInclusive;
 
+use safezone_protocol::pair::MemberId;
 use safezone_protocol::store::{Fleet, Rules, Stored};
 use safezone_protocol::{LogId, TICK_MS, Tick};
 use safezone_rules::Batch;
@@ -20,7 +21,7 @@ use super::policies::Policy;
 use super::reach::Deliveries;
 use super::replica::{Replica, ReplicaTimer};
 use super::rows;
-use super::site::{SiteHost, SiteTimer};
+use super::site::{Pair, Parcel, SiteHost, SiteTimer};
 use super::sometimes::Reached;
 use super::store::{Append, Store};
 use crate::oracle::{Ack, Ledger};
@@ -86,6 +87,10 @@ pub struct Outside<'a> {
     pub greetings: BTreeMap<safezone_simnet::Socket, u64>,
     /// The same for the lane that a coordinator has dialed.
     pub lanes: BTreeMap<safezone_simnet::Socket, safezone_protocol::message::Lane>,
+    /// Both ends of each channel between a member of a pair and a coordinator.
+    pub channels: BTreeSet<Socket>,
+    /// What is on its way from one member to the other, by the receiver's end.
+    pub parcels: BTreeMap<Socket, VecDeque<Parcel>>,
     /// See [`Outcome::mirrored_bytes`](super::Outcome::mirrored_bytes).
     pub mirrored_bytes: u64,
     /// Each time that a coordinator was out of touch with its peers. One that has lost only the store still has a vote.
@@ -107,6 +112,11 @@ impl Outside<'_> {
     /// Sets a timer for a node's current process.
     pub fn wake(&mut self, node: Node, wait_ms: RangeInclusive<u64>, input: Input) {
         self.agenda.after(wait_ms, Event::Wake(node, self.deaths_of(node), input));
+    }
+
+    /// Cancels all of a node's timers.
+    pub fn forget_timers(&mut self, node: Node) {
+        *self.deaths.entry(node).or_default() += 1;
     }
 
     fn offer(&mut self, site: usize, tick: Tick, batch: &Batch) {
@@ -182,7 +192,9 @@ impl<'a> World<'a> {
         }
         plan.rows.iter().for_each(|(key, cells)| record.ledger.edit_row(rows::for_oracle(key, cells, 0..0)));
         let store = Store::new(seed);
-        let (network, site_of_host) = (Network::new(plan.paths()), (0..sites).collect());
+        let hosts = (0..).take_while(|host| !plan.is_duplicate(*host));
+        let (network, site_of_host) =
+            (Network::new(plan.paths()), hosts.clone().map(|host| host % sites).collect());
         let mut outside = Outside {
             plan,
             configs,
@@ -197,6 +209,8 @@ impl<'a> World<'a> {
             site_of_host,
             greetings: BTreeMap::new(),
             lanes: BTreeMap::new(),
+            channels: BTreeSet::new(),
+            parcels: BTreeMap::new(),
             mirrored_bytes: 0,
             lost_votes: Vec::new(),
             first_heard_ms: Vec::new(),
@@ -206,8 +220,15 @@ impl<'a> World<'a> {
             #[cfg(test)]
             reports: Vec::new(),
         };
+        let machine = |host| {
+            let mut machine = SiteHost::new(&mut outside, Node::Site(host), host % sites);
+            let (member, partner) =
+                if host < sites { (MemberId::A, host + sites) } else { (MemberId::B, host - sites) };
+            machine.pair = plan.has_pairs.then(|| Pair::new(&mut outside, member, Node::Site(partner)));
+            machine
+        };
         Self {
-            sites: (0..sites).map(|site| SiteHost::new(&mut outside, Node::Site(site), site)).collect(),
+            sites: hosts.map(machine).collect(),
             replicas: (0..plan.coordinators).map(|index| Replica::new(&mut outside, index)).collect(),
             clients: Clients::default(),
             operator: Operator::default(),
@@ -248,11 +269,11 @@ impl<'a> World<'a> {
             self.outside.offer(site, tick, &batch);
             self.sites[site].backdate(&mut self.outside, tick, batch);
         }
-        for site in 0..self.sites.len() {
-            self.start(Node::Site(site));
+        for site in 0..self.reach.len() {
+            plan.hosts_of(site).for_each(|host| self.start(Node::Site(host)));
             self.outside.agenda.after(0..=TICK_MS - 1, Event::Feed(site));
         }
-        (plan.members..self.sites.len())
+        (plan.members..self.reach.len())
             .for_each(|site| self.note_fault(0..u64::MAX, FaultKind::NotInFleet(site)));
         let agenda = &mut self.outside.agenda;
         (0..CLIENTS).for_each(|client| agenda.at(start_ms, Event::Client(client)));
@@ -360,8 +381,13 @@ impl<'a> World<'a> {
             self.outside.offer(site, Tick::at(self.outside.agenda.now_ms), &batch);
         }
         let batch = Some(batch).filter(|batch| batch.records > 0 && self.droughts[site] == 0);
-        let is_running = !self.stopped.contains(&Node::Site(site));
-        if self.sites[site].feed(&mut self.outside, batch, is_running) {
+        // The shippers' backlog is kept with the site's first machine.
+        let (way_in, backlog) = (self.way_in(site), std::mem::take(&mut self.sites[site].backlog));
+        let machine = &mut self.sites[way_in.unwrap_or(site)];
+        machine.backlog = backlog;
+        let is_held = machine.feed(&mut self.outside, batch, way_in.is_some());
+        self.sites[site].backlog = std::mem::take(&mut machine.backlog);
+        if is_held {
             self.note_drought(site);
         }
     }
@@ -394,6 +420,7 @@ impl<'a> World<'a> {
         let story_end_ms = self.outside.agenda.start_ms + self.outside.plan.traffic.ticks() * TICK_MS;
         let latest_ms = story_end_ms.max(self.last_end_ms + MAX_HEALING_MS);
         if self.episodes_left == 0
+            && self.have_pairs_healed()
             && self.reach.iter().all(Option::is_none)
             && now_ms >= self.healed_ms.min(latest_ms) + settle_ms
         {
@@ -429,7 +456,7 @@ impl<'a> World<'a> {
 
     pub fn stop(&mut self, node: Node) {
         self.stopped.insert(node);
-        *self.outside.deaths.entry(node).or_default() += 1;
+        self.outside.forget_timers(node);
         self.outside.network.close_all(&mut self.outside.agenda, node);
         match node {
             Node::Site(host) => self.sites[host].stop(&mut self.outside),

@@ -35,7 +35,7 @@ impl Leader {
                     .edit_lineage(|lineage| _ = Arc::make_mut(&mut lineage.pairs).insert(site, set));
             }
             Decision::Stranded => _ = self.pairs.stranded_ms.insert(site, now.steady_ms),
-            Decision::Nothing if ask.wish == Wish::Call => self.call_members(site),
+            Decision::Nothing if ask.wish == Wish::Call => _ = self.pairs.calls.insert(site),
             Decision::Nothing => {}
         }
     }

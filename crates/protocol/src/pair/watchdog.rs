@@ -11,6 +11,10 @@ const BEAT_MS: u64 = 100;
 /// A link on which nothing has come for this long is closed. The partner then has time to take over within a cut's deadline.
 pub const SILENCE_MS: u64 = 500;
 
+/// After so long a silence a member has the leader call it, to learn whether it hears anyone at all. One that is deaf
+/// could still get the lead, and would never know.
+const QUIET_MS: u64 = SILENCE_MS / 2;
+
 /// If both ask for the lead, the active member should get it, since that costs no recovery. So the other waits this much longer.
 const DEFERENCE_MS: u64 = 100;
 
@@ -46,6 +50,8 @@ pub struct Beat {
 pub struct Watchdog {
     /// When the link is to be closed, while it is up.
     silent_ms: Option<u64>,
+    /// Since when it has been quiet, if its link went down after that. Only a later call shows that it is not deaf.
+    quiet_ms: Option<u64>,
     /// When the partner will have had its time.
     waited_ms: Option<u64>,
     called_ms: Option<u64>,
@@ -64,7 +70,7 @@ impl Watchdog {
 
     /// The link has come up, or something has come by it.
     pub fn handle_heard(&mut self, now_ms: u64) {
-        self.silent_ms = Some(now_ms + SILENCE_MS);
+        (self.silent_ms, self.quiet_ms) = (Some(now_ms + SILENCE_MS), None);
     }
 
     /// The partner's beat has come.
@@ -80,7 +86,20 @@ impl Watchdog {
         member.handle_link_down();
         let wait_ms = if matches!(member.word().role, Role::Active(_)) { 0 } else { DEFERENCE_MS };
         let waited_ms = self.waited_ms.max(Some(now_ms + wait_ms));
-        *self = Self { waited_ms, called_ms: self.called_ms, ..Self::default() };
+        *self = Self {
+            waited_ms,
+            quiet_ms: self.quiet_since(now_ms),
+            called_ms: self.called_ms,
+            ..Self::default()
+        };
+    }
+
+    fn quiet_since(&self, now_ms: u64) -> Option<u64> {
+        self.quiet_due_ms().filter(|ms| *ms <= now_ms).or(self.quiet_ms)
+    }
+
+    fn quiet_due_ms(&self) -> Option<u64> {
+        self.silent_ms.map(|ms| ms - SILENCE_MS + QUIET_MS)
     }
 
     /// The leader has called.
@@ -103,7 +122,8 @@ impl Watchdog {
     /// When to call [`Self::step`] and the polls, unless an input comes first.
     pub fn poll_timeout(&self, now_ms: u64) -> u64 {
         let beat_ms = self.last_beat.map_or(now_ms, |(sent_ms, ..)| sent_ms) + BEAT_MS;
-        let others = [self.silent_ms, self.waited_ms, self.missed_call_ms.map(|ms| ms + PATIENCE_MS)];
+        let missed_ms = self.missed_call_ms.map(|ms| ms + PATIENCE_MS);
+        let others = [self.silent_ms, self.quiet_due_ms(), self.waited_ms, missed_ms];
         others.into_iter().flatten().filter(|due_ms| *due_ms > now_ms).fold(beat_ms, u64::min)
     }
 
@@ -123,8 +143,13 @@ impl Watchdog {
     /// What to send every coordinator now. A calm pair has nothing.
     pub fn poll_ask(&mut self, now_ms: u64, member: &Member) -> Option<Ask> {
         let word = member.word();
-        let doubts = self.partner_health == Health::Unheard && word.saved.is_in_sync();
-        let ask = member.ask().or(doubts.then_some(Ask { word, wish: Wish::Call }))?;
+        let may_be_deaf = self.quiet_since(now_ms) > self.called_ms;
+        let doubts = self.partner_health == Health::Unheard || (may_be_deaf && self.silent_ms.is_some());
+        let call = Ask { word, wish: Wish::Call };
+        let ask = match member.ask() {
+            Some(Ask { wish: Wish::Lead, .. }) if may_be_deaf => call,
+            ask => ask.or((doubts && word.saved.is_in_sync()).then_some(call))?,
+        };
         let is_sent = self.last_ask.is_some_and(|(sent_ms, last)| {
             now_ms < sent_ms + BEAT_MS && last.wish == ask.wish && is_alike(last.word, word)
         });

@@ -138,6 +138,10 @@ struct Generator {
     /// Have sites restart from checkpoints, and fill new rules from only ten minutes of their logs where that is enough
     #[arg(long)]
     checkpoints: bool,
+    // Off by default, as pairs are in the product. journal/pairs.md has what it found.
+    /// Make every site a pair, and fail single members too. In a third of the seeds nothing else fails, and no site has an excuse
+    #[arg(long, conflicts_with = "like")]
+    pairs: bool,
     // Off by default, since it says nothing of how often fresh seeds fail. Give it the plans that failed, after you have
     // mended them. journal/wrong-seeds.md has its rate of finds.
     /// Make each seed a variation of one of these saved plans, with its faults moved and up to three more
@@ -175,6 +179,7 @@ impl Generator {
             has_backlogs: self.backlogs,
             has_sources: self.sources,
             has_checkpoints: self.checkpoints,
+            has_pairs: self.pairs,
             without: self.without.clone(),
         }
     }

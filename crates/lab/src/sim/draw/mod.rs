@@ -11,6 +11,7 @@ mod customers;
 mod dice;
 mod edits;
 mod options;
+mod pairs;
 mod patience;
 mod restores;
 mod scout;
@@ -91,6 +92,8 @@ pub struct Generator {
     pub has_sources: bool,
     /// See [`Plan::has_checkpoints`].
     pub has_checkpoints: bool,
+    /// Whether every site is a pair, whose single members fail too.
+    pub has_pairs: bool,
     /// What is never drawn.
     pub without: Vec<Feature>,
 }
@@ -120,6 +123,7 @@ impl Generator {
             ("backlogs", self.has_backlogs),
             ("sources", self.has_sources),
             ("checkpoints", self.has_checkpoints),
+            ("pairs", self.has_pairs),
         ];
         kinds.into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
     }
@@ -129,6 +133,7 @@ impl Generator {
         let shippers = if seed.is_multiple_of(2) { Shippers::Nameless } else { Shippers::Named };
         let plan =
             Plan { shippers: self.has_sources.then_some(shippers), ..self.draw_with_default_patience(seed) };
+        let plan = if self.has_pairs { pairs::add(plan) } else { plan };
         // Data that stand still show nothing once a site has run out.
         if self.is_still || self.without.contains(&Feature::UnseenFor) { plan } else { patience::add(plan) }
     }

@@ -148,13 +148,16 @@ fn plainer_rules(plan: &Plan) -> Vec<Step> {
 /// The sites that a fault names.
 fn sites_of(fault: &mut Fault) -> &mut [usize] {
     use Fault::*;
+    use Target::{Active, Partner, Site};
     match fault {
-        Kill(Target::Site(site), _)
-        | PowerLoss(Target::Site(site), _)
-        | Pause(Target::Site(site))
-        | Isolate(Target::Site(site), _)
-        | Jam(Target::Site(site), _)
-        | ClockStep(Target::Site(site), _)
+        Kill(Site(site) | Active(site) | Partner(site), _)
+        | PowerLoss(Site(site) | Active(site) | Partner(site), _)
+        | Pause(Site(site) | Active(site) | Partner(site))
+        | Isolate(Site(site) | Active(site) | Partner(site), _)
+        | CutPeers(Active(site) | Partner(site), _)
+        | CutSites(Active(site) | Partner(site), ..)
+        | Jam(Site(site), _)
+        | ClockStep(Site(site), _)
         | Hostile(site, _)
         | SlowDisk(site)
         | FullDisk(site)

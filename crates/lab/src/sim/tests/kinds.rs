@@ -57,3 +57,10 @@ fn the_first_fleet_of_800_sites_breaks_no_promise() {
 fn the_first_24_fleets_whose_store_is_restored_break_no_promise() {
     assert_keep_the_promises(0..24, &Generator { has_restores: true, ..Generator::default() });
 }
+
+#[test]
+fn the_first_48_fleets_of_pairs_break_no_promise() {
+    let generator = Generator { has_pairs: true, ..Generator::default() };
+    assert_keep_the_promises(0..32, &generator);
+    assert_keep_the_promises(32..48, &Generator { has_restores: true, ..generator });
+}

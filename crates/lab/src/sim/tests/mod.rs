@@ -7,6 +7,7 @@ mod kinds;
 mod narrowed;
 mod overload;
 mod paging;
+mod pairs;
 mod planted;
 mod rolling;
 mod saved;
