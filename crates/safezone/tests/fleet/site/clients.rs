@@ -110,7 +110,7 @@ async fn a_site_describes_its_api_and_stops_cleanly() {
     let mut cluster = start(&[]).await;
     let document = cluster.get(SITE, "/openapi.json").await.unwrap();
     let paths: Vec<_> = document["paths"].as_object().unwrap().keys().collect();
-    assert_eq!(paths.len(), 6, "{paths:?}");
+    assert_eq!(paths.len(), 7, "{paths:?}");
     for name in
         document.to_string().split("#/components/schemas/").skip(1).filter_map(|s| s.split('"').next())
     {
