@@ -127,10 +127,12 @@ fn rank(
     // The sites are compared for only the first groups of a storm.
     let evidence =
         pages.iter().take(RANKED_AT_ONCE_MAX).map(|(id, page)| page.firing(&rule.name, *id, stored).evidence);
+    let site = pages.last().and_then(|(id, page)| page.firing(&rule.name, *id, stored).incident?.storm?.site);
+    let site = site.map(|site| safezone_store::render::name(site, &stored.fleet));
     let shared = labels
         .iter()
         .map(|(name, value)| format!("All with {name}={value:?}"))
-        .chain(place(evidence))
+        .chain(place(evidence, site))
         .join(". ");
     let name = |(group, _, counts): &(Group, Id, Option<Counts>)| {
         let values = group
@@ -155,8 +157,9 @@ fn rank(
     }
 }
 
-/// The site or else the region that is blamed for three quarters of the groups whose sites were compared.
-fn place(evidence: impl Iterator<Item = Evidence>) -> Option<String> {
+/// The site or else the region that is blamed for three quarters of the groups whose sites were compared. Groups that are too
+/// small to blame a site may have done so together, as their storm began, and that is its `site`.
+fn place(evidence: impl Iterator<Item = Evidence>, site: Option<String>) -> Option<String> {
     let compared = Vec::from_iter(evidence.filter(|it| it.blame.is_some()));
     let is_most = |count: usize| count > 0 && 4 * count >= 3 * compared.len();
     let most = |blamed: Vec<&OwnValue>| {
@@ -169,7 +172,7 @@ fn place(evidence: impl Iterator<Item = Evidence>) -> Option<String> {
     let regions = most(compared.iter().flat_map(|it| &it.regions).collect());
     let sites = most(compared.iter().flat_map(|it| &it.sites).collect());
     let everywhere = compared.iter().filter(|it| it.sites.is_empty() && it.regions.is_empty()).count();
-    match (sites, regions) {
+    match (sites.or(site.filter(|_| regions.is_none())), regions) {
         (Some(sites), Some(regions)) => Some(format!("In region {regions}, at {sites}")),
         (None, Some(regions)) => Some(format!("In region {regions}")),
         (Some(sites), None) => Some(format!("At {sites}")),

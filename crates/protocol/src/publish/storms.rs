@@ -1,12 +1,12 @@
 //! Tells the incidents of a storm from lone ones as they open. That is stored with each, so its page's labels never change.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use safezone_rules::Rule;
 
 use crate::blame::Blame;
 use crate::store::Fleet;
-use crate::{Decision, SiteId, Storm};
+use crate::{Decision, Mover, SiteId, Storm};
 
 /// Incidents that open further apart than this have nothing to do with each other.
 const APART_MS: u64 = 60_000;
@@ -24,7 +24,8 @@ pub(super) struct Storms {
 struct Lone {
     group: u128,
     at_ms: u64,
-    blamed: Vec<SiteId>,
+    sums: Vec<i128>,
+    movers: Vec<Mover>,
 }
 
 impl Storms {
@@ -50,33 +51,47 @@ impl Storms {
             *last_ms = at_ms.max(*last_ms);
             return Some(*storm);
         }
-        self.lone.push(Lone { group, at_ms, blamed: blamed(rule, found, fleet) });
+        self.lone.push(Lone { group, at_ms, sums: found.sums.clone(), movers: found.movers.clone() });
         if self.lone.len() < Storm::INCIDENTS_MIN {
             return None;
         }
-        let mut counts = BTreeMap::<_, usize>::new();
-        self.lone.drain(..).flat_map(|it| it.blamed).for_each(|site| *counts.entry(site).or_default() += 1);
-        counts.retain(|_, incidents| *incidents > Storm::INCIDENTS_MIN / 2);
-        let site = counts.keys().next().copied().filter(|site| counts.len() == 1 && may_come_from(site));
+        let mut lone = std::mem::take(&mut self.lone);
+        lone.retain(|it| it.sums.len() == found.sums.len());
+        let suspects = BTreeSet::from_iter(lone.iter().flat_map(|it| &it.movers).map(|it| it.site));
+        let own_rule = found.limit.map(|own| rule.judged_by(own));
+        let (rule, sites) = (own_rule.as_ref().unwrap_or(rule), fleet.members().count());
+        let blamed = Vec::from_iter(suspects.into_iter().filter(|it| is_blamed(*it, &lone, rule, sites)));
+        let site = blamed.first().copied().filter(|site| blamed.len() == 1 && may_come_from(site));
         let storm = Storm { since_unix_s: u32::try_from(at_ms / 1000).unwrap_or(u32::MAX), site };
         self.storms.push((storm, at_ms));
         Some(storm)
     }
 }
 
-fn blamed(rule: &Rule, found: &Decision, fleet: &Fleet) -> Vec<SiteId> {
-    let own_rule = found.limit.map(|own| rule.judged_by(own));
-    let blame = Blame::new(own_rule.as_ref().unwrap_or(rule), found, fleet.members().count());
-    let is_blamed = |site: &&_| blame.as_ref().is_some_and(|it| it.falls_on_site(site));
-    found.movers.iter().filter(is_blamed).map(|it| it.site).collect()
+/// Whether a site moved most of these incidents, and is to blame for those taken together. A storm begins with the smallest
+/// groups, each of which has too few failures to tell.
+fn is_blamed(site: SiteId, incidents: &[Lone], rule: &Rule, sites: usize) -> bool {
+    let moved = incidents.iter().filter_map(|it| Some((it.movers.iter().find(|it| it.site == site)?, it)));
+    let (own, all): (Vec<_>, Vec<_>) = moved.map(|(mover, it)| (&mover.sums[..], &it.sums[..])).unzip();
+    let add_up = |parts: &[&[i128]]| Vec::from_iter((0..parts[0].len()).map(|nth| parts.iter().map(|it| it[nth]).sum()));
+    if own.len() <= Storm::INCIDENTS_MIN / 2 || all[0].len() != rule.condition.dims() {
+        return false;
+    }
+    let (own, sums) = (add_up(&own), add_up(&all));
+    let movers = vec![Mover { site, moved_by: 0.0, own_value: rule.condition.estimate(&own), sums: own }];
+    let (value, across, compares_sites) = (rule.condition.estimate(&sums), true, true);
+    let together = Decision { value, across, compares_sites, sums, movers, ..Decision::default() };
+    // Each choice among the incidents is one more way for chance to single a site out.
+    Blame::new(rule, &together, sites << incidents.len()).is_some_and(|it| it.falls_on_site(&together.movers[0]))
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::RngExt;
+    use proptest::test_runner::{RngAlgorithm, TestRng};
     use safezone_rules::RuleSet;
 
     use super::*;
-    use crate::Mover;
 
     /// A tenth of the records of three equal sites fail: all of them at this one, or else everywhere.
     fn failure(site: Option<u32>) -> Decision {
@@ -92,7 +107,7 @@ mod tests {
         are_open: bool,
     ) -> Vec<(usize, Option<Storm>)> {
         let rule = "fields.x.type = 'number'\nrule = [{ name = 'r', value = 'mean(x > 0)', above = 0.05 }]";
-        let (rules, fleet) = (RuleSet::parse(rule).unwrap(), Fleet::of(["a", "b", "c"].map(String::from)));
+        let (rules, fleet) = (RuleSet::parse(rule).unwrap(), Fleet::of((0..8).map(|site| format!("s{site}"))));
         let mut storms = Storms::default();
         let take = |(group, (at_s, found)): (u128, (u64, Decision))| {
             storms.forget_ended(|_| are_open);
@@ -118,6 +133,28 @@ mod tests {
             let storms = storms_of((0..).zip(sites.map(failure)), true);
             assert_eq!(storms, [(4, None), (2, Some(Storm { since_unix_s: 4, site: None }))]);
         }
+    }
+
+    /// Each group has ten records at each of eight sites, and four of its records fail.
+    #[test]
+    fn groups_that_are_too_small_to_blame_a_site_do_so_together_and_seldom_by_chance() {
+        let mut dice = TestRng::deterministic_rng(RngAlgorithm::ChaCha);
+        let mut named = |share_at_first: f64| {
+            let mut group = || {
+                let mut failures = [0; 8];
+                for _ in 0..4 {
+                    failures[if dice.random_bool(share_at_first) { 0 } else { dice.random_range(1..8) }] += 1;
+                }
+                let mover = |(site, failures)| Mover { site: SiteId(site), sums: vec![10, failures], ..Mover::default() };
+                let movers = (0..).zip(failures).filter(|(_, failures)| *failures > 0).map(mover).collect();
+                Decision { sums: vec![80, 4], movers, ..failure(None) }
+            };
+            let sites = (0..200).filter_map(|_| storms_of((0..5).map(|at_s| (at_s, group())), true)[1].1?.site);
+            Vec::from_iter(sites)
+        };
+        let (by_chance, rightly) = (named(1.0 / 8.0), named(0.75));
+        println!("of 200, {} named a site by chance, and {} rightly", by_chance.len(), rightly.len());
+        assert!(by_chance.len() <= 4 && rightly.len() >= 180 && rightly.iter().all(|it| *it == SiteId(0)));
     }
 
     #[test]
