@@ -32,13 +32,16 @@ Sums stored in each site's own message took a storm from under 132 to 140 bytes 
 |---|---|
 | A summary alert that inhibits its rule's pages | Alertmanager mutes an inhibited alert's resolution too, so the first few incidents would never close. Not built |
 | The blamed site as a label | Two lone customers at one site would share an incident, and a storm with no site would be one for each customer. Not built |
-| The pager labels a page by the open pages before it | Built, and it passed against a real Alertmanager. The pager's random fault test then failed on 7 of 300 seeds: a replica that starts afresh lacks some earlier changes, gives an unsaved page another label, and pages again. The commit "Keep the labelling of storms by the pager" has it |
+| The pager labels a page by the open pages before it | Built, and it passed against a real Alertmanager. The pager's random fault test then failed on 7 of 300 seeds: a replica that starts afresh lacks some earlier changes, gives an unsaved page another label, and pages again. 8ac83ba0 has it |
 | **The leader decides as it numbers the incident, and stores that with it** | Chosen. The pager only renders it |
 
-The fifth incident of a rule within a minute begins a storm, if the other four are still open. It has a site if three of those five blame it. Counting open incidents without the minute was rejected: among a million customers five are always failing, and the sixth would page nobody.
+The fifth incident of a rule within a minute begins a storm, if the other four are still open. Counting open incidents without the minute was rejected: among a million customers five are always failing, and the sixth would page nobody.
 A customer that fails amid a storm for another reason looks like part of it, unless its sites were compared and the storm's site did not move its value. It then joins. That is the bias, and the guide states it.
 
-On the test of 400 customers at one site, PagerDuty had one incident for the storm and two for the customers before it.
+**A wrong guess: that those five could vote on the site.** That passed a test whose customers had 30 failures each. Then 500 customers of uneven size ran at eight sites, one of which failed 80% of its requests, and in two runs of two the storm had no site.
+The first to cross are the smallest, with three to six failures, and each alone says "everywhere". So the five are added up, and a site that moved at least three is judged on their sum. In 200 draws of such customers, that names the site 197 times, and never one by chance.
+
+RUNS
 
 PagerDuty keeps an incident's first title, so a storm's title has its site and its start, and no count. Slack wants `&`, `<` and `>` escaped, and Alertmanager turns an empty `mrkdwn_in` into its default, so the routes list a field that they do not use.
 

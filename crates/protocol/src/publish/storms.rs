@@ -73,7 +73,9 @@ impl Storms {
 fn is_blamed(site: SiteId, incidents: &[Lone], rule: &Rule, sites: usize) -> bool {
     let moved = incidents.iter().filter_map(|it| Some((it.movers.iter().find(|it| it.site == site)?, it)));
     let (own, all): (Vec<_>, Vec<_>) = moved.map(|(mover, it)| (&mover.sums[..], &it.sums[..])).unzip();
-    let add_up = |parts: &[&[i128]]| Vec::from_iter((0..parts[0].len()).map(|nth| parts.iter().map(|it| it[nth]).sum()));
+    let add_up = |parts: &[&[i128]]| {
+        Vec::from_iter((0..parts[0].len()).map(|nth| parts.iter().map(|it| it[nth]).sum()))
+    };
     if own.len() <= Storm::INCIDENTS_MIN / 2 || all[0].len() != rule.condition.dims() {
         return false;
     }
@@ -82,7 +84,8 @@ fn is_blamed(site: SiteId, incidents: &[Lone], rule: &Rule, sites: usize) -> boo
     let (value, across, compares_sites) = (rule.condition.estimate(&sums), true, true);
     let together = Decision { value, across, compares_sites, sums, movers, ..Decision::default() };
     // Each choice among the incidents is one more way for chance to single a site out.
-    Blame::new(rule, &together, sites << incidents.len()).is_some_and(|it| it.falls_on_site(&together.movers[0]))
+    Blame::new(rule, &together, sites << incidents.len())
+        .is_some_and(|it| it.falls_on_site(&together.movers[0]))
 }
 
 #[cfg(test)]
@@ -107,7 +110,8 @@ mod tests {
         are_open: bool,
     ) -> Vec<(usize, Option<Storm>)> {
         let rule = "fields.x.type = 'number'\nrule = [{ name = 'r', value = 'mean(x > 0)', above = 0.05 }]";
-        let (rules, fleet) = (RuleSet::parse(rule).unwrap(), Fleet::of((0..8).map(|site| format!("s{site}"))));
+        let (rules, fleet) =
+            (RuleSet::parse(rule).unwrap(), Fleet::of((0..8).map(|site| format!("s{site}"))));
         let mut storms = Storms::default();
         let take = |(group, (at_s, found)): (u128, (u64, Decision))| {
             storms.forget_ended(|_| are_open);
@@ -145,11 +149,16 @@ mod tests {
                 for _ in 0..4 {
                     failures[if dice.random_bool(share_at_first) { 0 } else { dice.random_range(1..8) }] += 1;
                 }
-                let mover = |(site, failures)| Mover { site: SiteId(site), sums: vec![10, failures], ..Mover::default() };
+                let mover = |(site, failures)| Mover {
+                    site: SiteId(site),
+                    sums: vec![10, failures],
+                    ..Mover::default()
+                };
                 let movers = (0..).zip(failures).filter(|(_, failures)| *failures > 0).map(mover).collect();
                 Decision { sums: vec![80, 4], movers, ..failure(None) }
             };
-            let sites = (0..200).filter_map(|_| storms_of((0..5).map(|at_s| (at_s, group())), true)[1].1?.site);
+            let sites =
+                (0..200).filter_map(|_| storms_of((0..5).map(|at_s| (at_s, group())), true)[1].1?.site);
             Vec::from_iter(sites)
         };
         let (by_chance, rightly) = (named(1.0 / 8.0), named(0.75));

@@ -2,12 +2,12 @@
 
 use std::process::Command;
 
-use safezone_lab::cluster::{Cluster, Role, Spec};
+use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 use serde_json::json;
 
-use super::browser::{Browser, ENTER};
-use super::post;
+use super::browser::{Browser, ENTER, PATIENCE};
 use super::truth::open;
+use super::{COORDINATOR, post};
 use crate::harness::{BINARY, client};
 use crate::pages::services::Services;
 
@@ -44,7 +44,8 @@ fn records(customer: &str, failures: usize, others: usize) -> String {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn on_call_finds_any_customer_and_is_shown_what_keeps_a_page_from_coming() {
-    let (mut cluster, mut services) = Services::start(Spec::new(BINARY, CONFIG, 2)).await.unwrap();
+    let (mut cluster, mut services) =
+        Services::start(Spec { pairs: true, ..Spec::new(BINARY, CONFIG, 2) }).await.unwrap();
     let browser = Browser::start(&mut cluster).await;
     let table = "customer,error_limit,owner\nacme,0.25,ann\n";
     client(&cluster.urls(Role::Coordinator)).apply_table("customers", table.into(), false).await.unwrap();
@@ -57,6 +58,7 @@ async fn on_call_finds_any_customer_and_is_shown_what_keeps_a_page_from_coming()
     incidents_are_narrowed(&cluster, &browser).await;
     lists_hold_still_in_a_storm(&cluster, &browser).await;
     an_old_value_has_its_age(&browser).await;
+    a_pair_that_is_down_to_one_shows(&mut cluster, &browser).await;
 
     assert_eq!(browser.count(".notice.FIRING").await, 0);
     services.alertmanager.kill().unwrap();
@@ -164,7 +166,9 @@ async fn lists_hold_still_in_a_storm(cluster: &Cluster, browser: &Browser) {
             .await
     };
     post(cluster, 1, storm(0..20)).await;
-    browser.counts(".incidents li", 20).await;
+    let all_fire = async || cluster.get(COORDINATOR, "/v1/incidents").await.filter(|it| it["total"] == 24);
+    wait_until("they all fire", PATIENCE, all_fire).await.unwrap();
+    open(cluster, browser, "incidents").await;
     browser.sees(".pages", "20 of 24").await;
     let before = names(".incidents").await;
     post(cluster, 1, storm(20..25)).await;
@@ -197,4 +201,16 @@ async fn an_old_value_has_its_age(browser: &Browser) {
     })(window.fetch))";
     browser.evaluate(aged).await;
     browser.sees(".open [href*=worst] .value", "1.000 as of 14 s ago").await;
+}
+
+async fn a_pair_that_is_down_to_one_shows(cluster: &mut Cluster, browser: &Browser) {
+    assert!(!browser.text("main").await.contains("one machine"));
+    cluster[Node::Partner(1)].kill();
+    browser.sees("main", "site-1 is down to one machine").await;
+    browser.click(".notice:has(+ .rules) a").await;
+    browser.sees("h1", "DOWN TO ONE MACHINE\nsite-1").await;
+    browser.sees(".notice", "Its machine b is down or behind").await;
+    browser.reads_well("pair").await;
+    browser.click(".up").await;
+    browser.sees("h1", "1 down to one machine").await;
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::process::{Child, Command, Stdio};
+use std::time::Instant;
 
 use anyhow::Result;
 use axum::http::{StatusCode, Uri};
@@ -15,7 +16,7 @@ use super::chain::{PATIENCE, Received};
 use crate::harness::BINARY;
 
 /// The routes' minute between two updates of a storm, as a test can wait for it.
-const UPDATES: &str = "group_interval: 6s";
+const UPDATE_S: u64 = 6;
 
 /// An Alertmanager, and stand-ins for the services behind it.
 pub struct Services {
@@ -54,7 +55,7 @@ impl Services {
             .replace("/etc/alertmanager", &cluster.dir().display().to_string())
             .replace("https://events.pagerduty.com", &stand_in)
             .replace("http://pager.example.com", &stand_in)
-            .replace("group_interval: 1m", UPDATES);
+            .replace("group_interval: 1m", &format!("group_interval: {UPDATE_S}s"));
         for (name, text) in [
             ("alertmanager.yml", routes),
             ("safezone.tmpl", include_str!("../../../../../deploy/alertmanager/safezone.tmpl").into()),
@@ -170,6 +171,7 @@ async fn a_lone_customer_is_an_incident_of_its_own_and_a_sites_storm_is_one_that
     );
     assert_eq!(message["mrkdwn_in"], json!(["pretext"]));
 
+    let began = Instant::now();
     // The storm grows for some seconds, and amid it another customer fails elsewhere.
     for (nth, some) in shops.chunks(50).enumerate() {
         send(1, some, 502, 30).await?;
@@ -199,8 +201,9 @@ async fn a_lone_customer_is_an_incident_of_its_own_and_a_sites_storm_is_one_that
     wait_until("only the lone customers' incidents are open", PATIENCE, has_the_lone).await?;
     let keys = BTreeSet::from_iter(services.at("/v2/enqueue").iter().map(|it| it["dedup_key"].to_string()));
     assert_eq!(keys.len(), 6);
-    let messages = services.at("/slack-pages");
-    assert!(messages.len() <= 15, "{} messages", messages.len());
+    // Six incidents have opened and three have resolved. The rest are the storm's updates.
+    let messages = services.at("/slack-pages").len() as u64;
+    assert!(messages <= 9 + began.elapsed().as_secs() / UPDATE_S, "{messages} messages");
 
     cluster[Node::Site(3)].kill();
     let ticket = services.message("/slack-tickets", "site-3").await?;
