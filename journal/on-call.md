@@ -41,7 +41,13 @@ A customer that fails amid a storm for another reason looks like part of it, unl
 **A wrong guess: that those five could vote on the site.** That passed a test whose customers had 30 failures each. Then 500 customers of uneven size ran at eight sites, one of which failed 80% of its requests, and in two runs of two the storm had no site.
 The first to cross are the smallest, with three to six failures, and each alone says "everywhere". So the five are added up, and a site that moved at least three is judged on their sum. In 200 draws of such customers, that names the site 197 times, and never one by chance.
 
-RUNS
+The same traffic, once each, through Alertmanager 0.25 on the shipped routes and timings. The tester had 80 Slack messages for 427 alerts in 54 s.
+
+| For 55 s | Incidents | In PagerDuty | Slack messages meanwhile | The storm names |
+|---|---|---|---|---|
+| One site fails | 597 | 5 | 8, and 11 once all had resolved | that site |
+| The same, with another seed | 560 | 5 | 6 | that site |
+| All sites fail alike | 579 | 5 | 5 | no site |
 
 PagerDuty keeps an incident's first title, so a storm's title has its site and its start, and no count. Slack wants `&`, `<` and `>` escaped, and Alertmanager turns an empty `mrkdwn_in` into its default, so the routes list a field that they do not use.
 
