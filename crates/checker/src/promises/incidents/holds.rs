@@ -117,14 +117,18 @@ impl Incidents<'_> {
         };
         let holds_at = |look: &Look| {
             // One that left before the incident holds it only by its last word, and only if no site has taken the failure.
-            let has_cause = |site: &Site, it: &Departure| Odds {
+            let has_cause = |it: &Departure, has_run_out: bool| Odds {
                 may: standing.has_seen_leave(it).may
                     || !rule.resolve_on_partial
-                    || !self.values().has_run_out(site, it, look).must
-                        && self.takers_to_await(span, look).is_empty(),
+                    || !has_run_out && self.takers_to_await(span, look).is_empty(),
                 must: false,
             };
-            self.one_site(site, look, |sight| !sight.is_complete(), has_cause).may
+            let while_unseen =
+                |_: &Site, it: &Departure| has_cause(it, self.values().has_run_out(site, it, look).must);
+            // A hole that has closed is filled until it has left the window.
+            let has_closed_hole = |sight: &Sight| !sight.is_complete() && !sight.is_unseen();
+            self.one_site(site, look, Sight::is_unseen, while_unseen).may
+                || self.one_site(site, look, has_closed_hole, |_, it| has_cause(it, false)).may
         };
         let waits = rule.for_ms.max(rule.keep_firing_for_ms) / TICK_MS + self.case.grace_ticks();
         holds_at(look) || (look.tick.saturating_sub(waits)..look.tick).any(|tick| holds_at(&self.look(tick)))
