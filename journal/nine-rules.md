@@ -51,10 +51,31 @@ The model has the machine's author, so it shows slips and not misreadings. It ha
 - That a site's absence has one start. One that leaves with a hole has two, and by the first its part seemed to have gone from the sites at hand.
 - That rule 2 would keep [two short failures](bugs/maintenance-restarts-a-wait.md) from joining into one `for`. It does not, and that is now a bias.
 
-## What was not tried
+## Still data beside sites that have restarted
 
-[A customer whose only site is lost with the leader](bugs/customer-of-a-dead-site-never-pages.md), [an edit of a rule whose `offset` reaches beyond the log](bugs/edit-resolves-an-offset-rules-page.md),
-and [a list of each key's last words](bugs/held-incidents-of-many-sites-stall-the-leader.md) in place of passes over all absent sites.
+On real processes, pages went on moving while the data stood still, in 10 of 16 runs, although the simulator's `--still` passed. Its sites reported no downtime then. A real site does, and with no further batch that hole grows for two minutes.
+A line for each finding, with every absent site's word and weight, showed three causes in minutes.
+
+| Cause | Fix | Not taken |
+|---|---|---|
+| A word with a hole took the keys that its site had not been asked for to have no records, and filled in a few hundredths of their older sums. Those then hid the floor that proved the key | Such a key keeps what was last known of it | |
+| An older floor replaced newer sums or a newer floor, though the hole was a hundredth of the window | It fills the hole, as older sums do | |
+| The holes of healthy sites, once filled, took the value back while a failing site was missing | A page ends only if its status could. That mirrors its opening | Filling no more than a site is short of its word. It is exact on still data, but fills nothing of a past window once traffic has grown |
+
+With the first and third mended, 1 of 10 runs failed, and with all three none of 9.
+
+## Other wrong pages, and what mended them
+
+| It showed as | Cause | Fix |
+|---|---|---|
+| A page resolved as its failing server, with half of a site's traffic, went dark | Half of the site's last word has half of the failure | Rule 6 takes in a site with such a hole, if the others were back without it as the hole began. The first try took in every growing hole. A page then stayed held while every site's disk was full, and for a bystander, since the failing site was not in its total |
+| A held page swallowed a failure that grew slowly beside a dead bystander | Any crossing that was not yet a new page passed for the old failure | The page goes on only once one of its sites is at hand. The first try held the status too, whose partial finding was then null for 20 s |
+| A failing site paged again as it refilled its window | The page was held for a bystander that had just left, and no longer for the closed hole that kept it open | The list is narrowed only if the rest are back |
+| A low total paged as a silent site's maintenance began | A departure is dated a tick earlier than a leave, so one that followed the leave by 20 ms seemed to come before it | The same tick counts as after |
+
+The module had passed 1,500 lines by seven. Stretching a stored word after an edit of the window moved to the code that recalls it, which takes nothing out of the product.
+
+A new rule, an edit of the value and a restore all lose what the other sites had as a site left, and sites keep only three beats. So a failure that began later waits for that site too. Paging at once would page every low total that is added during a restart, so this is [a bias](../docs/guarantees.md#the-biases).
 
 ## Tests that were replaced
 

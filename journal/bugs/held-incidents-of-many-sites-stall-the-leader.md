@@ -15,7 +15,10 @@ Each row is one run with all 800 sites on six cores.
 | … and with sorted lists of holders | 13.1 s | 10.0 s | 1 | 67% |
 | With the charge, and the round giving way | 9.8 s | 6.6 s | 1 | 100% |
 
-**What is left to try.** Most absent sites have no sums of a given key. Listing each key's stand-ins once for a round would make its cost follow those, and not the fleet.
+**Under the nine rules** one key's finding takes 0.2 ms beside 680 absent sites, and 0.001 ms beside one. That was the machine alone, in the development build, with 6,000 keys and 300 of them in each site's word.
+The plan had been to list each key's last words once for a round. A profile puts the search for those at under a tenth of the time, so that was not built. Three fifths go to looking up the sites in the key's own two lists, since rule 6 makes all 680 take the failure together.
+
+**What is left to try.** Keeping one list for all keys that the same sites left, or counting as takers only the sites that had the key. The second changes rule 6. The run with 800 processes has not been repeated.
 
 **Test.** `a_storms_round_that_lacks_most_sites_is_not_judged_to_its_end_once_they_are_back`.
-`a_key_costs_nothing_for_the_absent_sites_that_never_had_it` counts the work that a step is charged, and is expected to fail. There was no time for that list, which a dozen passes of the incident machine would have to follow.
+`a_key_costs_nothing_for_the_absent_sites_that_never_had_it` counts the work that a step is charged, and is expected to fail.
