@@ -58,11 +58,29 @@ It has no clean stops, and takes a disk only from a pair that is in sync.
 The model says only that a pair heals once its faults are over. So it could not see what the first 150 seeds found:
 
 - **A member that can send, and not receive, won the lead and never knew.** Its site was missing for as long as that lasted, in 5 seeds. A member now has the leader call it after 250 ms of silence, and asks for the lead only once that call has come.
-- **An active member that hears the coordinators, and cannot reach them, is replaced late.** It hears the first calls, so its partner suspects nothing until TCP stalls. Statuses were UNCERTAIN for 0.1 to 0.6 s in 3 seeds, and once for 0.1 s with a cut both ways. This is not mended.
+- **An active member that hears the coordinators, and cannot reach them, is replaced late.** It hears the first calls, so its partner suspects nothing until TCP stalls. This is not mended. It is the only failure left in the 400 seeds: in 7, statuses were UNCERTAIN for 0.1 to 0.6 s. With `--restores`, a cut both ways did that once, for 0.1 s.
   Failing over whenever a report goes unanswered would mend it, and would have every pair fail over under a leader that is overloaded.
 - **A disk that is lost just before a restore stops its pair**, in 2 of 100 seeds with `--restores`. For all that anyone knows, the lost part of the store had made that disk the only one. An operator must accept the loss. The simulated one does not, so those seeds fail.
 
+## On real processes
+
+A script that is not in this repository ran `safezone local --pairs --coordinators 3`, with a plain rule and a keyed one, on a development build at `b743902a`. Two clients sent 500 records about every 10 ms, and went to the other member after 250 ms.
+It had a crossing acknowledged, and at once signalled a member. Each row is the worst of three runs. No poll of the plain rule found it UNCERTAIN.
+
+| Signal | Member | Longest time with no acknowledgement, s | From the crossing's acknowledgement to FIRING, s |
+|---|---|--:|--:|
+| KILL | active | 0.27 | 0.84 |
+| KILL | standby | 0.02 | 0.51 |
+| STOP | active | 0.71 | 0.75 |
+| STOP | standby | 0.46 | 0.49 |
+| TERM | active | 0.15 | 0.50 |
+| TERM | standby | 0.05 | 0.49 |
+
+With no crossing, the pair sent the coordinators 223,149 bytes in 90 s, and a lone site 222,805. That leaves out TCP's keepalives, of which a pair's six idle channels each add one in 230 s.
+
 ## What is left
+
+Never run on real processes: a checker by another author, a loss of power, a failover of the coordinators or a restore beside a pair, and a disk that is full or hangs. Only the simulator has those faults.
 
 - A member that starts on an old disk while its partner is down is caught only by the position that the site last reported.
 - Damage in the middle of the active member's log is copied over the standby's good copy, and nothing reads the standby's closed segments again for rot.
