@@ -121,6 +121,14 @@ and pauses and kills the site. At every tick it compares whether a rule may be S
 The checker is told by other code when a site must be blind, and when it may be. It is off in the other kinds, since the saved plans were shrunk without it.
 Its first failure, seed 19, was the checker's, which did not know that `source_down` can hide a recovery as `late_records` does.
 
+At 8902c383, 150 plain seeds from 1,000 had no failure. Of 200 seeds from 100 with `--backlogs`, two failed, and so did two of the first 100 with `--still`.
+
+| Seed | |
+|---|---|
+| 215 with `--backlogs` | The late records of a site were most of one source's, which the checker had not been told. That is mended |
+| 245 with `--backlogs` | A page was held for a site that could not be what kept it open, also without `--sources`. Its plan passes after later changes to the pages, and was not traced |
+| 23 and 39 with `--still` | A page ends and comes again. In both, a site goes on maintenance. In 39 it had just restarted and its sources lagged, so rule 8 may have dropped its last word. Neither is traced further |
+
 ## What real processes showed
 
 [`shippers.rs`](../crates/safezone/tests/fleet/shippers.rs) pauses, kills and restarts sites, `tail`s and `scrape`s at random under steady traffic, and wants no page. `SEED` and `FAULTS` choose another run.
