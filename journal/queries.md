@@ -1,0 +1,54 @@
+# Asking the fleet, and trying a rule
+
+## The problem
+
+A candidate rule paged on-call for nine customers 1.7 s after it was applied, since there was no other way to try it. Nobody could ask which customers had the most errors: [`explain`](explain.md) ranks against a limit.
+Of 20 [lookups](any-customer.md) of calm customers in a row, 11 came back null. [The reference](../docs/reference/queries.md) says what was built.
+
+## Who knows that an incident is a shadow
+
+| Option | |
+|---|---|
+| The pager skips the incidents of a rule that is a shadow now | Not built. A replica reads old changes under the present rules. After the rule began to page, or was removed, it would page for shadows that had long ended |
+| The pager makes the pages, and owes them to nobody | Not built. Storms, summaries and sweeps all read those pages |
+| The incident says so itself | **Chosen.** The pager has one more condition. `shadow` is in the rule's fingerprint, so taking it away restates each open incident, under its old id |
+
+An incident that has paged stays a page when its rule becomes a shadow, since an edit never resolves a page by itself.
+
+## What a site is asked
+
+`explain` named a running rule. A query has none, and a preview's fields may be declared nowhere. So a question is a rule in text, with its fields, and the log's translation between two sets of fields does the rest, and says what the log lacks.
+
+The running sums could be had at the last judged tick, as a lookup had them. That misses up to 9 s of acknowledged records. So the leader names a tick that is still to come, and the site seals that rule's table once more.
+Tables are exact only at every fifth tick, so a call takes 0.4 to 0.9 s before any round trip. We thought of cutting the 0.4 s for clocks that are ahead by each site's measured lag. A slow report hides a fast clock, so that could lose a record, and was not built.
+
+A site that falls back on its log in any lane could hold eight tables of 512 MiB. It says instead that it needs its log, and the leader asks again in the one lane for that.
+
+**What was lost:** a lookup brought a group's last eight judged ticks, so a chart began with some past. It now begins with one point.
+
+## A top of ratios
+
+TPUT needs a score that adds up, and a ratio has none. But "this row beats the tenth" is a rule with the tenth's value for its limit, and the product proves such rules safe all day. So the score is the margin of that rule's
+[default zone](default-zones.md), which also covers quantiles, entropy and burn rates with no new mathematics. A statistic with no zone is ruled out only by its records.
+
+The zone ignores `min_records`, and a customer whose one request at a site failed is outside it. For a mean, a row that beats `t` with `m` records has `(t − u) m` errors beyond any lower ratio `u`, and that does add up. It is a third score.
+
+800 stand-in sites with a million customers, of which 30 fail at 5% to 60%, and the rest at 0.2%:
+
+| Question | Rounds | Bytes a site | Found | Proved |
+|---|--:|--:|--:|---|
+| Most errors | 2 | 921 | 10 of 10 | yes |
+| Highest ratio, of 1,000 records or more, without the third score | 5 | 3,099 | 10 of 10 | no |
+| The same of 10,000 or more, with it | 2 | 1,286 | 10 of 10 | yes |
+| Preview of a ratio above 0.04, of 1,000 or more, without it | 7 | 11,426 | 30 of 30 | no |
+| The same of 100,000 or more, with it | 3 | 1,331 | 24 of 24 | yes |
+
+The third score was not measured alone at this size. At eight sites, `single_failures_at_each_site_are_ruled_out_by_the_records_that_a_row_needs` fails without it.
+With about one record for each site, a customer could hide its errors one to a site, and no short message rules that out.
+
+## Wrong guesses
+
+- **That a limit 10⁻¹⁰⁰ beyond the bar would rule out ties at 0.** A zone allows just that much for rounding, so the lowest error ratio was never proved.
+- **That 192 KiB a site would do in a small fleet.** With 14,000 keys at the largest of four sites, 85 of 100 random queries were proved. It is now 512 KiB, which is spent only if the sites' counts say that it will do.
+- **That random fleets would test a bar that falls**, as it does when a site is given up. Of seven planted bugs in the bounds, that one survived 720 of them, and now has a test of its own.
+- **That only real sites answer lookups.** The lab's stand-ins did too, through the code that was deleted.
