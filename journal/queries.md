@@ -39,12 +39,25 @@ The zone ignores `min_records`, and a customer whose one request at a site faile
 |---|--:|--:|--:|---|
 | Most errors | 2 | 921 | 10 of 10 | yes |
 | Highest ratio, of 1,000 records or more, without the third score | 5 | 3,099 | 10 of 10 | no |
+| The same with it, and one round of guesses less | 4 | 2,214 | 10 of 10 | no |
 | The same of 10,000 or more, with it | 2 | 1,286 | 10 of 10 | yes |
 | Preview of a ratio above 0.04, of 1,000 or more, without it | 7 | 11,426 | 30 of 30 | no |
 | The same of 100,000 or more, with it | 3 | 1,331 | 24 of 24 | yes |
 
 The third score was not measured alone at this size. At eight sites, `single_failures_at_each_site_are_ruled_out_by_the_records_that_a_row_needs` fails without it.
 With about one record for each site, a customer could hide its errors one to a site, and no short message rules that out.
+
+## What the scan lost
+
+A scan now always goes through the log's translation, which copies the columns that it reads. At one site with 90 million records, alternated with b222729a, nine calls of `explain` each:
+
+| Split | b222729a | Now |
+|---|--:|--:|
+| One customer, by origin and status | 0.90–1.17 s | 0.96–1.24 s |
+| The same by site, which the running rule now answers | 0.80–0.98 s | 0.42–0.86 s |
+| All records, by a million paths | 3.5–4.4 s | 3.3–4.4 s |
+
+A site at work is asked again twice a second, and each repeat has the query's text, so those calls take up to twice the bytes: 1.6 to 1.9 kB for the last.
 
 ## Wrong guesses
 
