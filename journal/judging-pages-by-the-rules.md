@@ -61,6 +61,28 @@ Plans in which they are worse, none of them traced:
 | False | Plain 7100247, 7100177, 7100393; `--gaps` 7100202; `--never-whole` 7100009 |
 | Stuck | `--rolling` 7100063; `--gaps` 7100100, 7100236, 7100247 |
 
+### Again, with sites that report their downtime
+
+The first of those plans that was traced showed a fault of the simulator: its sites came back from a restart with an empty window and no hole. So the same 1,300 plans were played again with `shippers = "nameless"`, after [the later mends](nine-rules.md#still-data-beside-sites-that-have-restarted).
+The figures of `b222729a` are those above, and its sites have no such holes. The seeds are no longer fresh, as about ten plans were traced and one led to a fix.
+
+| Kind | False | Missed | Late | Repeated | Early | Stuck |
+|---|---|---|---|---|---|---|
+| Plain | 15, **16** | 22, **23** | 5, 5 | 48, 36 | 31, **36** | 21, 21 |
+| `--gaps` | 11, 0 | 34, **39** | 26, 26 | 42, 16 | 53, 14 | 26, 25 |
+| `--never-whole` | 15, 8 | 41, **52** | 6, **9** | 15, 13 | 4, 0 | 23, **43** |
+| `--rolling` | 0, 0 | 11, **12** | 0, **4** | 19, 0 | 4, 0 | 3, 1 |
+| `--successions` | 0, 0 | 0, **2** | 1, 1 | 13, 4 | 12, 1 | 4, 4 |
+| `--clocks` | 1, 1 | 13, 12 | 5, 3 | 28, 17 | 9, **11** | 5, 1 |
+| `--still` | 1, 1 | 0, 0 | 0, 0 | 4, **6** | 4, **6** | 0, 0 |
+| All seven | 43, 26 | 121, **140** | 43, **48** | 169, 92 | 117, 68 | 82, **95** |
+
+**So the rules have about two fifths fewer false, repeated and early pages, and a sixth more missed and stuck ones.** The aim of being no worse in any count was not met.
+
+- Of five plans with missed failures that were traced, four are low totals whose last page was still open, since dead or restarted sites had kept the total across. In the other a site left just before an edit, and explained the crossing.
+- Many of the stuck pages come just after the run's last sites return. By reading, a failing last word then fills its site's hole for a window, which is what prevents the early endings.
+- Both `--still` plans put a site on maintenance just after its return, which rule 8 takes for giving it up.
+
 Only `b222729a` was scored on these:
 
 | Kind | Plans | Failures | False | Missed | Late | Repeated | Early | Stuck |
@@ -85,7 +107,7 @@ The aim was 5,000 fresh seeds of each kind with no wrong answer. **That was not 
 
 Some were the checker's mistakes and some the machine's. At `d407e612`, 314 fresh seeds from 7300000 on had no wrong or late answer: 100 plain, 60 `--gaps`, 40 `--dense`, 40 `--restores`, 30 `--never-whole`, 24 `--still` and 20 `--rolling`.
 
-**On real processes, pages still move while the data stand still.** Records were sent once into a long window under 118 rules, and sites were then stopped, killed and paused, with an edit or a takeover in some absences.
+**On real processes, pages at first moved while the data stood still.** Records were sent once into a long window under 118 rules, and sites were then stopped, killed and paused, with an edit or a takeover in some absences.
 Every opening or ending counts as wrong. About 370 incidents are open in a run.
 
 | Machine | Runs | Clean | Ended, in a run | Opened |
@@ -94,3 +116,20 @@ Every opening or ending counts as wrong. About 370 incidents are open in a run.
 | Once no return beside a site with a hole is a new page | 16 | 3 | 0 to 6 | 0 to 10 |
 
 In the one run that was traced, of the first machine, held pages were replaced as two sites that had left together returned. What is left was not traced, and happens with no edit or takeover too.
+
+## After the mends for still data
+
+[Three causes](nine-rules.md#still-data-beside-sites-that-have-restarted) were behind what was left on real processes. With those mended, 40 of 40 runs were clean: five fresh seeds each with no event, a takeover, a restart, and an edit of a label, an annotation, a limit, the window or the lease.
+No opening was excused.
+
+764 fresh seeds of the simulator were then run, and five were wrong. That is far short of 5,000 of each kind. All but the plain, `--restores` and 40 of the `--dense` seeds had `--sources`.
+
+| Kind | Seeds | Wrong | |
+|---|---|---|---|
+| Plain | 150 | 0 | |
+| `--gaps` | 200 | 2 | 9300052 ends a page whose filled value is 0.098 against a limit of 0.1, by a last word that the checker does not allow. 9300061 holds a page for a site that left again during it, with its earlier hole still growing. Either may be the checker's mistake |
+| `--dense` | 120 | 0 | |
+| `--still` | 100 | 2 | 9300019 and 9300059 put a site on maintenance while its downtime's hole still grows. Rule 8 then drops its last word, so a page moves on still data |
+| `--never-whole` | 84 | 1 | In 9300058 a healthy site that left while a page was held counts as having taken the failure, and holds it for 25 s more |
+| `--restores` | 80 | 0 | |
+| `--rolling` | 30 | 0 | |
