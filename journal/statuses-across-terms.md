@@ -54,6 +54,8 @@ With its full 800 sites it ran on a quiet machine of 32 cores, once for each bui
 | `b222729a` | 0.95, 1.10 and 2.81 s | 14.09 s |
 | `e2c6d3e2`, with all four changes | 0.93, 0.79 and 0.94 s | 2.75 s |
 
+Shortly before `8a1f3814` it gave 1.44, 0.97 and 1.00 s, and 4.12 s, on a slower machine that it reported as starved.
+
 [With a million customers](where-the-time-goes.md) the handover is of less use.
 
 ## Checks

@@ -49,7 +49,7 @@ Twelve of the wrong ones were such silences. The other 17 were pages that were h
 |---|---|
 | A new leader's first steps took up to 0.8 s, and its heartbeats were sent for it only after its first own one. It was deposed by a standby with a quarter of a mirror | They are sent for it from the claim on, and the claim's reply takes no long step. The first has no test |
 | Those steps used up the time that sites had to answer | A step's time beyond 0.1 s is added to first leases and to deadlines |
-| A site whose update was slow to come was called late while that waited to be read. Each missing site then cost 0.08 s of a core for its last words, which made more of them late | It is excused from the moment that its update waits |
+| A site whose update was slow to come was called late while that waited to be read. Each missing site then cost 0.08 s of a core for its last words, which made more of them late | It is excused from the moment that its update waits. This is not enough: see 7 below |
 | A key that was back as its wait ended limited its whole rule's validity, and a slow rule that lapsed ended the read lease of all rules | Such a key is judged ahead of its round, and a slow rule leaves the lease 0.3 s early |
 | A commit's read lease ran from before the commit, and could end before the next | It runs from when the commit is stored |
 | Nine slow rules were read side by side, so all came to their round trips together, with the workers idle | They are read in the order of their deadlines |
@@ -71,6 +71,8 @@ Every phase is more than twice its limit. The sites have sent everything after 1
    When it lapses, every rule loses the read lease for a step or two. With eight sites away, keys that have recovered stay pushed for two minutes, and that rule went from 5,000 pushed keys to 17,000.
 5. **A new leader stores its alerts again**, which was 36,000 changes within 3 s of the pause.
 6. **A standby that restarts needs minutes to fill its mirror**, at about 250,000 statements a second in the first run. A takeover by it in that time is a cold start.
+7. **A leader with long steps still calls healthy sites missing.** `a_site_whose_update_was_slow_to_come_is_not_missing_while_that_waits_to_be_read` passes with and without the mend above, so it does not guard that.
+   It fails with and without it if bulk takes 1 s instead of 0.6, or if its rules have no `for`. Neither was traced. In the first, the order that gives the site room leaves a step late, and that time seems to count against the site.
 
 ## How to split the work
 
