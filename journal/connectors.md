@@ -33,6 +33,14 @@ A line is dated by its own time, clamped to the time in which it can have been w
 - **A batch stands for a 50th of its age, from 0.5 s to 2 s, and beyond ten minutes for a 300th.** With 2 s at any age, a window of 12 s read 1,352 for a steady 1,200, since a batch leaves all at once. And with 2 s throughout, a `scrape` that was away for a month would send 1.3 million batches, and it now sends under 3,000.
 - **Each increase rounds at its own phase.** Rounding all of them down would put 3,000 series that gained one each into the last batch. Each batch now has its share of them, within 3.
 
+## A buffered log can still page
+
+The review's `buffered_log_pages_for_steady_traffic` has nginx flush every 20 s under a window of 10 s. On a busy machine it paged after every flush in 2 of 12 runs.
+In those two, the page from before the first flush resolved at 22.1 and 22.4 s, and in the other ten by 21.8 s.
+
+The likely cause is a race. The source's gap begins 2.2 s after the first flush, and never ends. If the leader has had no sums in between, the site's last word is the 0 from before the flush, and stays so.
+A last word would have to be renewed from later sums while a closed gap lasts. That was not built. Both failures were of the latest build, which had 6 of the runs, so a regression is not ruled out.
+
 ## How a loss is told
 
 We first left every loss as an interval that is never covered, and nothing else. The test on real processes that deletes a log during a stop then stayed SAFE throughout, since a closed hole forbids no SAFE.
