@@ -76,11 +76,13 @@ It had a crossing acknowledged, and at once signalled a member. Each row is the 
 | TERM | active | 0.15 | 0.50 |
 | TERM | standby | 0.05 | 0.49 |
 
+With the leader killed at the same instant as the active member was killed or paused, input stopped for up to 0.74 s and the crossing fired within 0.80 s, in four runs.
+
 With no crossing, the pair sent the coordinators 223,149 bytes in 90 s, and a lone site 222,805. That leaves out TCP's keepalives, of which a pair's six idle channels each add one in 230 s.
 
 ## What is left
 
-Never run on real processes: a checker by another author, a loss of power, a failover of the coordinators or a restore beside a pair, and a disk that is full or hangs. Only the simulator has those faults.
+Never run on real processes: a checker by another author, a loss of power, a restore of the store beside a pair, and a disk that is full or hangs. Only the simulator has those faults.
 
 - A member that starts on an old disk while its partner is down is caught only by the position that the site last reported.
 - Damage in the middle of the active member's log is copied over the standby's good copy, and nothing reads the standby's closed segments again for rot.
