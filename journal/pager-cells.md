@@ -64,6 +64,9 @@ which cannot say how fast their machine is, now set one summary aside and demand
 - Explanations were kept in memory alone, and a restart changed them. They are saved with the tickets.
 - One of the first 150 seeds of the seeded test left a page open at Alertmanager. Its model never gave a keyed rule a status of its own, which the leader waits for before it resolves a page from before its own start. Every real term gives one, so the model now does too.
 - A new leader queued the newest pages first. An incident that opened in the midst of a storm then lay under the rest of it: with a million keys and a takeover every 3 s, one took 71 s at Alertmanager and 14 s at a webhook. Each rule now keeps the ids that rank before any storm, and they are queued first.
+- Seed 2 of the test with real Alertmanagers lost short incidents in 4 of 7 runs: on-call was told only of their ends. One replica had restarted, and three leaders followed within 15 s.
+  By reading, the other replica had taken over while it still listed the dead peer, and so held its copy of the group for 15 s. Only the leader of that moment knew of the wait.
+  The note that says that a replica stood by now stays until that wait is over, and a new leader that finds it allows for a whole one. Five runs of five then passed. A short incident may resolve up to 15 s later after such a takeover.
 
 ## Figures
 
