@@ -81,3 +81,14 @@ It follows each incident that on-call is told of, and fails if none is open at a
 It also fails if a page fires after its resolution, resolves twice, or is notified again unchanged. All four cases pass. With etcd restored, on-call had the new page 23.5 s after the restore, under a `for` of 20 s, and the old one's resolution 3 s later.
 
 A test on real processes found that `store save` still took a lost store in the second before its first claim. The API now goes by the coordinator's file until then.
+
+## Fresh seeds
+
+Of 1,000 seeds of `sim --restores`, these are left. What is said of their causes is by reading, and none has a saved plan.
+
+| Seed | Finding | Cause |
+|---|---|---|
+| 7420159 | `OnePage` | A rule is regrouped just after a restore. Its old pages wait for the whole review, and were still open when the run ended 9 s later |
+| 7420096 | `EpochsRise` | The store is wiped, `served.json` is lost and the sites are cut off, while the term is ahead of the clock. Nobody who is reached knows the last epoch |
+| 7420014 | `TrueAtCut` | Probably the checker: a key goes from FIRING through UNCERTAIN, with its incident ended, to a pending SAFE |
+| 7410369, 7410203 | `NoFalsePage`, `HeldWhenBack` | Not traced. The restore seems to have no part in them |

@@ -86,7 +86,7 @@ which cannot say how fast their machine is, now set one summary aside and demand
 
 ## Why it is still over 7,500 lines
 
-It has 7,726, and the fall from 7,922 is only that blame has moved to `protocol`. Every file was then read for a mechanism that could go. None of these was removed, since each keeps a promise of b222729a's manual, and has a test.
+It has 7,746, and the fall from 7,922 is only that blame has moved to `protocol`. Every file was then read for a mechanism that could go. None of these was removed, since each keeps a promise of b222729a's manual, and has a test.
 
 | Mechanism | Lines, about | Without it |
 |---|--:|---|
