@@ -12,10 +12,10 @@ The store has only new tags. The site's log has one new kind of frame, and check
 
 ## What the list of known issues says
 
-Of the 113 rows, 75 have left the list. **That is not 75 fixes.** About 20 became [stated biases](../docs/guarantees.md#the-biases) or documented limits, where the product behaves as it did or nearly so. Fifteen rows are new, and at least four of those are regressions.
+At 85a93405, 75 of the 113 rows had left the list. **That is not 75 fixes.** About 20 became [stated biases](../docs/guarantees.md#the-biases) or documented limits, where the product behaves as it did or nearly so. Fifteen rows are new, and at least four of those are regressions.
 Most of the fixes rest on tests by their own authors. The sources, the connectors and the import have had one short outside test, and the other redesigns none. [The review of the replaced tests](review-of-tests-changed-after-b222729a.md) read only a part of them, and found loosenings that are not justified, and one weakening of the first promise.
 
-## What is wrong
+## What was wrong when they first met
 
 The whole suite first ran at afb7d7b0: 2,605 tests passed and 21 failed, and both black-box checks failed. At 85a93405 2,639 passed and 2 failed, which are the first two rows below.
 
@@ -29,15 +29,12 @@ The whole suite first ran at afb7d7b0: 2,605 tests passed and 21 failed, and bot
 `checks/week.py` had a stuck page in one of four runs, for a bystander that was lost with the leader. f4ab5301 is meant to mend that. Both black-box checks passed their one run at 85a93405.
 The review's `restore_resolves_a_firing_page` fails as the design says that it must, and [a mended copy](generations.md) passes. Its `digit_field_never_pages` races with an edit, also at b222729a.
 
-## Fixes that are not in the product yet
-
-The commits `85a93405..bb387c24` are in the history, and not in the tree, since the whole suite has not run on them. They have fixes for the first three rows above, for most of `still_data`'s failures, for `rules test`, and for `tail`'s three seeds.
-The test under heavy loss leant on its dice: over 60 seeds b222729a makes 13.5 ± 0.5 changes, and this code 13.6 ± 0.4. The early page after a pause is in b222729a too: a cut from before the pause is judged again if a site is missed just after it.
-7b25e4fe has the simulator drive the site's sources, and bf3aae37 has the checker ask for which sites a page is held. Neither is finished.
+The commits from 804c4fff on mend those. The test under heavy loss leant on its dice: over 60 seeds b222729a makes 13.5 ± 0.5 changes, and this code 13.6 ± 0.4.
+The early page after a pause was in b222729a too: a cut from before the pause was judged again if a site was missed just after it.
 
 ## What a tester found
 
-These showed on real processes at 85a93405. The files on [sources](sources.md) and [the connectors](connectors.md) have the cures of theirs.
+These showed on real processes at 85a93405. All are mended. The files on [sources](sources.md), [the connectors](connectors.md) and [the nine rules](nine-rules.md) have the cures.
 
 | Harm | How to see it |
 |---|---|
@@ -49,6 +46,18 @@ These showed on real processes at 85a93405. The files on [sources](sources.md) a
 | A late resolution | A held page and `source_down` outlast `sources retire` by nearly a window |
 
 Counts stayed exact through 40 kills and pauses with rotations, backlogs paged nobody, and true failures inside them paged.
+
+## What is left
+
+| Redesign | Missed |
+|---|---|
+| Sources | A buffered log paged a low total in 2 of 12 runs of the review's script, and a regression is not ruled out. The rows 38, for a ratio, and 103 have had no fix. A site's processor time is up by 14% if every batch is 5 s old |
+| The nine rules | 8 of 1,274 fresh seeds were wrong, where 5,000 of each kind should have none, and one of those misses a page. Against b222729a there are fewer false, repeated and early pages, but 140 missed for 121, and 95 stuck for 82. For keys the checker mostly accepts either answer. A failure pages up to two minutes late beside a dead site after a restore or an edit, which is only stated as a bias. Nine plans were unmarked after 30 timings, and not 300 |
+| Connectors | About 4,300 lines, for 3,487 |
+| Takeovers | [At the target](where-the-time-goes.md) a rule had no answer for 8.3 s. Settled keys go unanswered in a large storm. The row 26 has had no fix |
+
+Some changed tests have had no second reader: the checker's new excuses for sources, `holds.rs` and `findings.rs`, the clause of `checks/unseen.py` for a site that was itself failing, the dashboard's tests, and `a_leader_with_no_pause_between_its_rounds_still_gives_a_storm_floors`.
+Two planted bugs about keys are no longer caught.
 
 ## Wrong guesses
 

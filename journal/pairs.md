@@ -80,9 +80,17 @@ With the leader killed at the same instant as the active member was killed or pa
 
 With no crossing, the pair sent the coordinators 223,149 bytes in 90 s, and a lone site 222,805. That leaves out TCP's keepalives, of which a pair's six idle channels each add one in 230 s.
 
+## The outside check
+
+`checks/pairs.py` was written from the design and the public interfaces, by someone who had not read the code. It has three pairs under about 12,000 records a second, three coordinators, and a crossing in each fault.
+On development builds from before ff766296, on a busy machine, it played 40 single faults and 60 of several at once, with losses of power on loop devices. Every record counted once, every cut of the plain rule was true, and `audit` matched at both members.
+After a single fault no status was UNCERTAIN, the crossing took at most 2.0 s, and input stopped for at most 1.0 s, or 0.38 s for a clean stop. Its cuts are both ways.
+
+Its first judge called a recovery a wrong SAFE, since a status can have a `checked_through_tick` from before its own `cut_tick`. It now takes the later. A record with a lost batch, a doubled one or a wrong SAFE put into it is caught.
+
 ## What is left
 
-Never run on real processes: a checker by another author, a loss of power, a restore of the store beside a pair, and a disk that is full or hangs. Only the simulator has those faults.
+Never run on real processes: a restore of the store beside a pair, and a disk that is full or hangs. Only the simulator has those faults.
 
 - A member that starts on an old disk while its partner is down is caught only by the position that the site last reported.
 - Damage in the middle of the active member's log is copied over the standby's good copy, and nothing reads the standby's closed segments again for rot.

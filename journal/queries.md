@@ -59,6 +59,11 @@ A scan now always goes through the log's translation, which copies the columns t
 
 A site at work is asked again twice a second, and each repeat has the query's text, so those calls take up to twice the bytes: 1.6 to 1.9 kB for the last.
 
+## An outside test
+
+Someone who had not read the code put 388 random queries to eight real sites at 25d5b8c0, with an oracle of their own: 14 statistics, uneven customers, absent fields, a site killed, a site paused and a failover. Every row was exact, and every top was proved and true. In earlier runs that oracle had wrongly asked that a record have the fields of both totals of a quotient.
+Of 34 bad or odd queries, two had a misleading answer: a selector that matches no site, and an `offset` from before the fleet's first input, each gave a proved 0. Previews and shadow rules have had no such test.
+
 ## Wrong guesses
 
 - **That a limit 10⁻¹⁰⁰ beyond the bar would rule out ties at 0.** A zone allows just that much for rounding, so the lowest error ratio was never proved.
