@@ -44,6 +44,7 @@ The zone ignores `min_records`, and a customer whose one request at a site faile
 | Preview of a ratio above 0.04, of 1,000 or more, without it | 7 | 11,426 | 30 of 30 | no |
 | The same of 100,000 or more, with it | 3 | 1,331 | 24 of 24 | yes |
 
+At 800 real processes, the round less took the highest ratios from 1.68–2.02 s to 1.33–1.58 s.
 The third score was not measured alone at this size. At eight sites, `single_failures_at_each_site_are_ruled_out_by_the_records_that_a_row_needs` fails without it.
 With about one record for each site, a customer could hide its errors one to a site, and no short message rules that out.
 
