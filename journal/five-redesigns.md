@@ -64,7 +64,10 @@ Two planted bugs about keys are no longer caught.
 The product is that of a1867fe9. The commits `a1867fe9..20cb3fbf` are in the history, and only their journal is in the tree, so other files here describe some fixes and figures that the product lacks.
 
 The whole suite ran on 5525b31d, and `a_page_that_waits_for_a_site_is_listed_and_excusing_that_site_says_what_it_does` failed, and again in 7 of 8 repeats. Since 1f27a67f, a site that is excused within two ticks of being missed is still awaited, so its page stays open.
-20cb3fbf mends that by asking whether the site had been seen missing. It came too late for a run of the whole suite.
+20cb3fbf mends that by asking whether the site had been seen missing. With it that test and the story of 1f27a67f passed six times of six. It came too late for a run of the whole suite.
+
+At a1867fe9 every Rust test, the lints and the short week passed, each run by itself. **`checks/promises.py --short` failed in two of four runs**, beside other work, and neither failure is traced to the product or to its judge.
+In one, a key's page was held for a site that had been dead for 8.5 s, 0.3 s after its return, and `checks/unseen.py` found no rule for that. In the other, a regional keyed rule's own finding said that it was across, and the judge of its groups disagreed.
 
 | Commit | What it has |
 |---|---|
