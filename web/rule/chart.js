@@ -12,7 +12,7 @@ const CHARACTER_PX = 7.5;
 const TIME_LABEL_PX = 90;
 const TIME_STEPS_S = [5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10_800, 21_600, 43_200, 86_400, 604_800];
 /** The line breaks where nothing was known for this long. */
-const GAP_TICKS = 120;
+const GAP_TICKS = 160;
 /** Beyond the last hour there are two points in each minute, so two in a row may be two minutes apart. */
 const [DETAILED_TICKS, THINNED_GAP_TICKS] = [36_000, 1200];
 /** The height of a stretch that is too narrow for its name, as a share of the strip's. */

@@ -21,7 +21,7 @@ export function Definition({ rule }) {
   const { summary, ...others } = withoutTemplates(rule.annotations);
   return html`
     <p>
-      <${Formula} rule=${rule} /> over ${duration(rule.window_ms)}${summary && ` · ${summary}`}
+      <${Formula} rule=${rule} /> over ${duration(rule.window_ms)}${summary && ` · Its page says “${summary}”`}
       ${rule.shadow && html`<${ShadowMark} />`}<${Tags} tags=${withoutTemplates(rule.labels)} /><${Tags} tags=${others} />
     </p>
   `;

@@ -203,7 +203,7 @@ impl Inquiry {
         let proofs = proofs.chain([(most(&|said| Some(said.left)), Pick::Any)]);
         let cheapest = proofs.filter(|(bytes, _)| *bytes <= self.room()).min_by_key(|(bytes, _)| *bytes);
         // A higher bar gives tighter bounds, which may rule out rows that are too many to complete.
-        let is_worth_it = self.room() > self.budget * 3 / 5 || (!doubt.has_unseen && bar > self.last.bar);
+        let is_worth_it = self.room() > self.budget * 3 / 4 || (!doubt.has_unseen && bar > self.last.bar);
         let proof = cheapest.map(|(_, pick)| (pick, usize::MAX));
         proof.or((is_worth_it && self.round < MAX_GUESSING_ROUNDS).then_some(guess))
     }

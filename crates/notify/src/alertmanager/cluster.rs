@@ -18,7 +18,7 @@ use super::{Informer, TIMEOUT};
 use crate::Source;
 
 /// The default of Alertmanager's `--cluster.peer-timeout`.
-const PEER_TIMEOUT_MS: u64 = 15_000;
+pub(super) const PEER_TIMEOUT_MS: u64 = 15_000;
 
 /// A replica takes over once it has answered so often, a second apart, with no sign of work from an earlier one. Answers are
 /// counted and not time, since a leader that is paused or cut off learns nothing of any replica. Its peers notice a

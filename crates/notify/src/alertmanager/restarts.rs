@@ -9,7 +9,7 @@ use safezone_net::now;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cluster::{Deliveries, Role, Vigil};
+use super::cluster::{Deliveries, PEER_TIMEOUT_MS, Role, Vigil};
 use super::status::Status;
 use super::{ASK_EVERY, Informer, RETRY};
 use crate::Source;
@@ -46,6 +46,10 @@ impl<S: Source> Informer<'_, S> {
         let (mut note, mut known, mut mending) = (note.unwrap_or_default(), None::<Status>, Mending::Done);
         let (mut deliveries, mut was_silent) = (Deliveries::default(), note.is_some_and(|it| it.stands_by));
         let mut vigil = Vigil::default();
+        // The last leader may have had it take over from a peer that it still listed, and may still be waiting for.
+        if was_silent {
+            self.with_replica(|replica| replica.duty.note_busy_until(self.now_ms() + PEER_TIMEOUT_MS));
+        }
         loop {
             fresh.iter().for_each(|_| vigil.note_answer());
             let last_start = known.as_ref().map(|status| status.started);
@@ -66,7 +70,8 @@ impl<S: Source> Informer<'_, S> {
                 mending = self.go_on(mending);
                 let (is_done, stood_by) =
                     (matches!(mending, Mending::Done), note.is_some_and(|it| it.stands_by));
-                let is_mended = is_done && !is_silent && (was_sending || stood_by);
+                let is_busy = stood_by && self.with_replica(|replica| replica.duty.is_busy(self.now_ms()));
+                let is_mended = is_done && !is_silent && !is_busy && (was_sending || stood_by);
                 if is_mended || (repeated.stands_by && !stood_by) {
                     self.session.save(&name, *note.insert(repeated)).await;
                 }

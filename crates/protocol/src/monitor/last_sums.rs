@@ -7,10 +7,11 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
 use super::pages::LastWord;
-use super::rows::Rows;
+use super::rows::{Rows, add_scaled};
 use super::{Monitor, Prover, may_fire_on_silence};
 use crate::timing::ABSENCE_TICKS;
 use crate::{Gaps, LogId, Now, SiteId, Tick};
@@ -125,6 +126,28 @@ impl Word {
             floors,
             earlier,
             is_of_some_keys: false,
+        }
+    }
+}
+
+impl LastWord {
+    /// What it says under a rule whose windows have had these lengths until an edit.
+    fn stretched_from(self, lengths: &[u64], rule: &Rule) -> Self {
+        let times = || rule.windows.iter().zip(lengths).map(|(new, old)| new.ticks as f64 / *old as f64);
+        let stretch = |rows: &Rows| {
+            rows.map(|old| {
+                let mut sums = vec![0; old.len()];
+                add_scaled(rule, &mut sums, old, times());
+                sums
+            })
+        };
+        let least = times().fold(f64::INFINITY, f64::min);
+        Self {
+            sums: stretch(&self.sums),
+            totals: stretch(&self.totals),
+            earlier: stretch(&self.earlier),
+            floors: self.floors.map(|floor| [floor[0] * least]),
+            ..self
         }
     }
 }

@@ -224,6 +224,8 @@ fn a_held_page_swallows_no_failure_that_grows_slowly_beside_a_dead_bystander() {
         for errors in [90, 150, 400] {
             stage.windows[1] = [1_000, errors];
             stage.run(4_000);
+            let partial = last_of_incident(&stage).status.decision().map(|it| it.across);
+            assert!(errors < 100 || partial == Some(true), "{errors} {config}");
         }
         assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
     }

@@ -1,5 +1,6 @@
 //! Pages beside sites that are at hand, and lack some of their input.
 
+use safezone_protocol::store::Maintenance;
 use safezone_protocol::{Caveat, Gap, Gaps, Part};
 
 use crate::absences::{set_totals, staged, totals};
@@ -157,4 +158,25 @@ fn a_failing_site_that_refills_its_window_beside_a_missing_bystander_has_one_pag
         stage.run_to(125.0);
         assert_eq!(told(&stage), ["firing"], "{config}");
     }
+}
+
+#[test]
+fn a_site_that_is_missed_just_as_its_maintenance_begins_pages_no_low_total() {
+    let [config, _] = totals("below = 270");
+    let cut_off = || {
+        let mut stage = staged(&config, [100; 3]);
+        stage.cut_off.insert((0, 0));
+        stage
+    };
+    let (mut stage, mut ms) = (cut_off(), 0);
+    while !stage.was_uncertain_since(30.0) {
+        stage.run(10);
+        ms += 10;
+    }
+    let mut stage = cut_off();
+    stage.run(ms - 20);
+    let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+    stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+    stage.run(30_000);
+    assert_eq!(told(&stage), [""; 0]);
 }

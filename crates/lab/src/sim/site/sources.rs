@@ -147,7 +147,8 @@ impl Log {
         for (index, rule) in sealed.rules.rules().iter().enumerate() {
             let mut gaps = Gaps::of_rule(&sealed.gaps, index).iter();
             let is_late = gaps.any(|gap| gap.is_growing && gap.cause == Caveat::LateRecords)
-                && self.may_fill_window(tick, rule.shortest_window_ticks());
+                && (self.may_fill_window(tick, rule.shortest_window_ticks())
+                    || self.may_be_one_sources(tick));
             if is_late || may_lag {
                 let of_site =
                     outside.record.uncounted.entry(rule.name.clone()).or_default().entry(site).or_default();
@@ -160,6 +161,17 @@ impl Log {
                 }
             }
         }
+    }
+
+    /// Whether late records may be over 40% of one named source's last few requests.
+    fn may_be_one_sources(&self, tick: Tick) -> bool {
+        let recent = self.entries.iter().rev().take_while(|entry| entry.tick + 2 * LATE_SPAN_TICKS > tick);
+        let mut excess = [0; SOURCES];
+        recent.filter_map(|entry| Some((entry, entry.claim.as_ref()?.1))).any(|(entry, written)| {
+            let own = &mut excess[source_of(written)];
+            *own += 3 * i64::from(entry.late) - 2 * entry.batch.records as i64;
+            *own > 0
+        })
     }
 
     fn do_all_lag(&self, tick: Tick) -> bool {

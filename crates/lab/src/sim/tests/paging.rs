@@ -259,13 +259,19 @@ fn rule_7_a_page_is_held_for_the_site_that_took_its_failure() {
 
 #[test]
 fn rule_7_a_held_page_goes_on_only_once_one_of_its_sites_has_returned() {
-    // The second failure is beyond `recover_at` only without the healthy site that is away.
-    let failures = [requests(0, 502, 40..80), Flow { records: 2, ..requests(1, 502, 100..125) }];
-    let flows = good(0..5, 400).chain(failures).collect();
-    let rule = format!("{ERRORS}, recover_at = 0.05");
-    let record = story_of(&rule, BY[0], flows, &[away(3, 35..140), away(0, 65..140)]);
-    assert_passes(&record, &[(47, Opens), (75, IsHeldFor(0)), (142, Ends)]);
-    assert_caught(&record, &[(47, Opens), (75, IsHeldFor(0)), (115, Reopens)], "its page is held no more");
+    // The second failure is beyond `recover_at`, or the limit, only without the healthy site that is away.
+    for records in [2, 4] {
+        let failures = [requests(0, 502, 40..80), Flow { records, ..requests(1, 502, 100..125) }];
+        let flows = good(0..5, 400).chain(failures).collect();
+        let rule = format!("{ERRORS}, recover_at = 0.05");
+        let record = story_of(&rule, BY[0], flows, &[away(3, 35..140), away(0, 65..140)]);
+        assert_passes(&record, &[(47, Opens), (75, IsHeldFor(0)), (142, Ends)]);
+        assert_caught(
+            &record,
+            &[(47, Opens), (75, IsHeldFor(0)), (115, Reopens)],
+            "its page is held no more",
+        );
+    }
 }
 
 #[test]

@@ -49,6 +49,10 @@ impl Duty {
         self.busy_until_ms = self.busy_until_ms.max(until_ms);
     }
 
+    pub fn is_busy(&self, now_ms: u64) -> bool {
+        now_ms < self.busy_until_ms
+    }
+
     pub fn is_failing(&self) -> bool {
         self.contact == Contact::Failing
     }

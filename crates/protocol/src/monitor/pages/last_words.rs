@@ -40,27 +40,6 @@ impl LastWord {
         self.earlier.get(key).max(self.sums.get(key))
     }
 
-    /// The same for a rule whose windows have had these lengths until an edit.
-    pub fn stretched_from(self, lengths: &[u64], rule: &Rule) -> Self {
-        let times = || rule.windows.iter().zip(lengths).map(|(new, old)| new.ticks as f64 / *old as f64);
-        let stretch = |rows: &Rows| {
-            rows.map(|old| {
-                let mut sums = vec![0; old.len()];
-                add_scaled(rule, &mut sums, old, times());
-                sums
-            })
-        };
-        let least = times().fold(f64::INFINITY, f64::min);
-        Self {
-            sums: stretch(&self.sums),
-            totals: stretch(&self.totals),
-            earlier: stretch(&self.earlier),
-            all_sites: stretch(&self.all_sites),
-            floors: self.floors.map(|floor| [floor[0] * least]),
-            ..self
-        }
-    }
-
     /// Whether sums with the `new` log and gaps lack something that those with the `old` had. What a log never
     /// held, no sums have had.
     pub fn is_outlived(old: (LogId, &Gaps), new: (LogId, &Gaps)) -> bool {

@@ -55,6 +55,8 @@ pub(in crate::monitor) struct Evidence<'a> {
     pub may_open: bool,
     /// The same for ending one.
     pub may_end: bool,
+    /// A status has no page to repeat or swallow, so it goes on with any crossing.
+    pub is_for_page: bool,
 }
 
 /// Where an alert's values lay at one tick.
@@ -254,7 +256,9 @@ fn turn(track: &mut Track, waits: Waits, evidence: Evidence<'_>, values: &Values
         Some(it) if it.phase == Phase::Open && has_eased && is_kept_open => {
             track.incident = Some(it.in_phase(Phase::Held));
         }
-        Some(it) if it.phase == Phase::Held && !sides.is_across() && goes_on(track, values, sides) => {
+        Some(it)
+            if it.phase == Phase::Held && !sides.is_across() && goes_on(track, values, sides, evidence) =>
+        {
             track.resume()
         }
         _ => {}
@@ -266,11 +270,12 @@ fn has_waited(track: &Track, waits: Waits, tick: Tick) -> bool {
 }
 
 /// Whether a held incident's value is beyond its limit again, and that is no start of a failure elsewhere.
-fn goes_on(track: &Track, values: &Values<'_>, sides: Sides) -> bool {
+fn goes_on(track: &Track, values: &Values<'_>, sides: Sides, evidence: Evidence<'_>) -> bool {
     let awaited = awaited(track);
     let is_missing = |site: &SiteId| values.is_unseen(*site) && !values.lacks.is_at_hand(*site);
+    let are_all_missing = !awaited.is_empty() && awaited.iter().all(is_missing);
     match sides.seen {
-        _ if !awaited.is_empty() && awaited.iter().all(is_missing) && !values.is_deserted => false,
+        _ if evidence.is_for_page && are_all_missing && !values.is_deserted => false,
         Some(Level::Across) => true,
         Some(Level::Between) => {
             !awaited.iter().any(|site| values.is_unseen(*site))

@@ -261,7 +261,7 @@ impl Model {
         let are_all_away =
             count(without) > 0 && (0..SITES).all(|nth| !without[nth] || (unseen[nth] && !is_at_hand[nth]));
         let is_theirs = match seen {
-            _ if are_all_away => false,
+            _ if are_all_away && view.is_for_page => false,
             Some(Side::Between) => {
                 (0..SITES).all(|nth| !without[nth] || !unseen[nth]) || filled(without) <= Some(Side::Back)
             }
