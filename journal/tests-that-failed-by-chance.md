@@ -72,3 +72,8 @@ It passed 20 times of 20 with ten copies on four shared cores, and failed 19 tim
 | 8 | A starved coordinator answered an edit with 503, or not at all |
 
 Reading four notes at a time did not make it pass when starved: with fourteen copies on two cores it failed 6 times, twice for the first cause.
+
+## After CI had refused `372f0c80`
+
+`viewers_share_one_exact_value` failed 13 times of 300, with 60 copies at once. In those runs the leader's first cut came before the test's record, so the start cost a second resync, and 5 s later its budget for messages could not yet pay for a viewer's cut.
+The viewer was given a value of 4 s before at once. It now waits for the budget, within the patience that it has for the cut. The test is unchanged, and then failed 0 times of 240.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use safezone_net::now;
-use safezone_protocol::Point;
-use tokio::time::{Instant, timeout_at};
+use safezone_protocol::{Point, TICK_MS};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Answer, Shared, rules};
 use crate::charts::FRESH_TICKS;
@@ -16,7 +16,7 @@ use crate::json;
 /// All viewers of all rules together get at most one cut in this time.
 const ASK_EVERY: Duration = Duration::from_secs(10);
 
-/// Time for the next beat, and then for the cut.
+/// Time for the next beat, and then for the cut. A viewer waits as long for the leader to afford one.
 const CUT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A cut that a viewer asked for.
@@ -42,11 +42,18 @@ pub async fn ask(State(api): Shared, Path(name): Path<String>) -> Answer<json::E
         |last_step: &LastStep| latest(last_step, &name).is_some_and(|point| point.tick >= oldest_fresh);
     let mut last_step = api.replica.driver.last_step.clone();
 
+    let give_up_at = Instant::now() + CUT_PATIENCE;
     let mut last_ask = api.last_ask.lock().await;
-    if !is_fresh(&last_step.borrow()) && last_ask.as_ref().is_none_or(|ask| ask.at.elapsed() >= ASK_EVERY) {
+    while !is_fresh(&last_step.borrow()) && last_ask.as_ref().is_none_or(|ask| ask.at.elapsed() >= ASK_EVERY)
+    {
         let rule = name.clone();
         if api.lead(move |machine, now| machine.request_cut(now, &rule)).await? {
             *last_ask = Some(Ask { rule: name.clone(), at: Instant::now() });
+        } else if Instant::now() < give_up_at {
+            // The leader's budget for messages refills with each beat.
+            sleep(Duration::from_millis(TICK_MS)).await;
+        } else {
+            break;
         }
     }
     let coming = last_ask.clone().filter(|ask| ask.rule == name);
