@@ -64,9 +64,11 @@ A site at work is asked again twice a second, and each repeat has the query's te
 
 Someone who had not read the code put 388 random queries to eight real sites at 25d5b8c0, with an oracle of their own: 14 statistics, uneven customers, absent fields, a site killed, a site paused and a failover. Every row was exact, and every top was proved and true. In earlier runs that oracle had wrongly asked that a record have the fields of both totals of a quotient.
 Of 34 bad or odd queries, two had a misleading answer: a selector that matches no site, and an `offset` from before the fleet's first input, each gave a proved 0.
+The first now gets 400. The second has no value and names the cause, by the test that a keyed rule goes by.
 
 At 448344ee, 48 random shadow rules had just as many groups across in the preview, in that oracle and in their incidents. In the run whose receivers were read in full, none of twelve reached one through a takeover and a site's absence, and each incident paged once when `shadow` was taken away.
-But that edit made the rule that was watched UNCERTAIN for 0.1 s, since a site was "still filling this rule's window from its log", and that was the summary of its page. It is not traced. The first file also had a byte order mark and CRLF, and the second did not.
+But that edit made the rule that was watched UNCERTAIN for 0.1 s, since a site was "still filling this rule's window from its log", and that was the summary of its page. Every edited rule is so until its first cut.
+We could have kept the incident a shadow until that cut, but a rule that gets no cut would then never page. So a page with no finding now gives the value at which its incident began.
 
 ## Wrong guesses
 

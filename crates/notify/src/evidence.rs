@@ -86,7 +86,13 @@ impl Evidence {
                         format!(". Incomplete because {reason}"),
                     )
                 }
-                (Some(detail), None) | (None, Some(detail)) => (format!("{status}: {detail}"), String::new()),
+                (Some(reason), None) => {
+                    let began = change.incident.filter(|it| it.is_live()).and_then(|it| it.value);
+                    let began =
+                        began.map(|value| format!(". Its incident is open, and began at {}", short(value)));
+                    (format!("{status}: {reason}{}", began.unwrap_or_default()), String::new())
+                }
+                (None, Some(detail)) => (format!("{status}: {detail}"), String::new()),
                 (None, None) => (status.to_owned(), String::new()),
             };
         let is_waiting = change.incident.is_some_and(|incident| match incident.phase {

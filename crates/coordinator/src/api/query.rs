@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::future::join_all;
 use safezone_net::http::ApiError;
@@ -55,6 +56,19 @@ impl Caller {
             Some(Permit::Namespace(_)) | None => api.replica.queries.budgets.admit(self.asker()),
         }
     }
+}
+
+/// Says what the limit is, which the refusal of a body that is too large does not.
+pub async fn name_the_limit(response: Response) -> Response {
+    let status = response.status();
+    match status == StatusCode::PAYLOAD_TOO_LARGE {
+        true => ApiError::new(status, too_large()).into_response(),
+        false => response,
+    }
+}
+
+fn too_large() -> String {
+    format!("a query may take {} KiB at most", MAX_BODY_BYTES >> 10)
 }
 
 /// The body as JSON, whatever its `Content-Type` is.
@@ -164,7 +178,7 @@ impl Trials {
             PreviewRequest { file: None, query: Some(query), limit: Some(limit), .. } => {
                 let texts = [&query.value].into_iter().chain(&query.r#where).chain(&query.sites);
                 if texts.map(String::len).sum::<usize>() > MAX_BODY_BYTES {
-                    return Err(format!("a query may take {} KiB at most", MAX_BODY_BYTES >> 10));
+                    return Err(too_large());
                 }
                 Ok(Self {
                     trials: vec![Trial::of_query(stored, &query, limit)?],

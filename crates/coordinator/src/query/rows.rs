@@ -1,7 +1,7 @@
 //! `POST /v1/query`: the rows with the highest values, or the lowest.
 
-use safezone_protocol::Group;
 use safezone_protocol::store::Stored;
+use safezone_protocol::{Group, Tick};
 use safezone_query::{Goal, Row};
 use safezone_rules::table::OwnLimit;
 use safezone_rules::{Query, Rule, RuleSet};
@@ -65,16 +65,23 @@ pub fn subject(stored: &Stored, request: &QueryRequest) -> Result<Subject, Strin
         bytes: Wanted::BYTES,
     };
     let subject = Subject::new(stored, &set, &rule, wanted)?;
-    subject.check_labels().map(|()| subject)
+    subject.check_labels()?;
+    match subject.has_sites() {
+        true => Ok(subject),
+        false => Err("no site counts for this query; `safezone sites list` shows the sites' labels".into()),
+    }
 }
 
 pub fn answer(subject: &Subject, found: Findings) -> QueryAnswer {
     let (outcome, by) = (&found.outcome, subject.names());
-    let rows = match by.is_empty() {
-        true => vec![of_sums(&found, &outcome.total)],
-        false => outcome.rows.iter().map(|it| row(subject, &found, it)).collect(),
+    let has_values = !subject.lacks_its_past(Tick(found.covers.tick), &found.answered);
+    let rows = if by.is_empty() {
+        let total = of_sums(&found, &outcome.total);
+        vec![QueryRow { value: total.value.filter(|_| has_values), ..total }]
+    } else {
+        outcome.rows.iter().filter(|_| has_values).map(|it| row(subject, &found, it)).collect()
     };
-    let proved_rows = if outcome.is_proved { rows.len() } else { outcome.proved_rows };
+    let proved_rows = if outcome.is_proved { rows.len() } else { outcome.proved_rows.min(rows.len()) };
     QueryAnswer { by, rows, proved: outcome.is_proved, proved_rows, covers: found.covers }
 }
 

@@ -134,6 +134,12 @@ impl Subject {
         })
     }
 
+    /// Whether a window with an `offset` ends before the input of every site that answered. No row has a value then.
+    pub(super) fn lacks_its_past(&self, tick: Tick, answered: &[(SiteView, Summary)]) -> bool {
+        let first = answered.iter().map(|(_, summary)| summary.first_tick).min();
+        first.is_some_and(|first| self.rule.pasts_at(tick.0).any(|past| past.end <= first))
+    }
+
     /// Refuses a label in `by` that is likely misspelt.
     pub fn check_labels(&self) -> Result<(), String> {
         let is_unknown = |label: &&str| self.fleet.sites.iter().all(|member| member.label(label).is_none());
@@ -179,6 +185,9 @@ impl Subject {
             ..Covers::default()
         };
         let first = since.map_or(self.rule.span_at(tick.0).start, |since| since.0);
+        let no_past = self
+            .lacks_its_past(tick, answered)
+            .then(|| "it has no records from as long ago as `offset` asks".into());
         let answered = HashMap::<_, _>::from_iter(answered.iter().map(|it| (it.0.site, it)));
         for (site, member) in
             (0..).map(SiteId).zip(&self.fleet.sites).filter(|(site, _)| self.sites.contains_key(site))
@@ -188,7 +197,7 @@ impl Subject {
                 let has_lost = view.lost_through.is_some_and(|lost| lost.0 >= first);
                 let lost = has_lost.then(|| "it has lost some of the window's records".into());
                 let doubled = view.duplicate.then(|| "two processes claim to be this site".into());
-                lost.or(doubled).or(summary.flaw.clone())
+                lost.or(doubled).or(summary.flaw.clone()).or(no_past.clone())
             } else {
                 let is_excused = member.maintenance_at(now.unix_ms).is_some();
                 let list = if is_excused { &mut covers.excluded_sites } else { &mut covers.missing_sites };

@@ -89,14 +89,14 @@ impl Doubts {
 
     /// Whether a window with an `offset` begins before the input of every present site. Its sums are then too low.
     pub fn lack_some_past(&self, rule: &Rule, tick: Tick) -> bool {
-        self.first_input.is_some_and(|(first, _)| pasts(rule, tick).any(|past| past.start < first.0))
+        self.first_input.is_some_and(|(first, _)| rule.pasts_at(tick.0).any(|past| past.start < first.0))
     }
 
     /// Why a keyed rule cannot be SAFE, if such a window also ends before it. No key has a value then, which would
     /// otherwise pass for calm. A rule with no keys is undefined by itself.
     pub fn missing_past(&self, rule: &Rule, tick: Tick) -> Option<Reason> {
         let (first, site) = self.first_input.filter(|_| rule.is_keyed())?;
-        let is_missing = first > Tick(0) && pasts(rule, tick).any(|past| past.end <= first.0);
+        let is_missing = first > Tick(0) && rule.pasts_at(tick.0).any(|past| past.end <= first.0);
         is_missing.then_some(Reason::Incomplete(site, Caveat::ShortLog))
     }
 
@@ -163,9 +163,4 @@ impl Doubts {
     pub fn crowded_site(&self, rule: RuleIndex) -> Option<SiteId> {
         self.crowded.get(&rule).copied()
     }
-}
-
-/// The ticks of each of a rule's windows that have an `offset`.
-fn pasts(rule: &Rule, tick: Tick) -> impl Iterator<Item = std::ops::Range<u64>> {
-    rule.windows.iter().filter(|it| it.offset_ticks > 0).map(move |it| it.ticks_at(tick.0))
 }

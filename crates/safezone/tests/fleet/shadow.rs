@@ -75,6 +75,9 @@ async fn a_shadow_rule_reaches_no_receiver_through_a_takeover_and_a_restore_unti
     std::fs::write(&file, rules(false))?;
     fleet.command(&["rules", "apply", file.to_str().unwrap()]);
     wait_until("it pages", PATIENCE, async || (told(&fleet).await.len() >= 2).then_some(())).await?;
+    let page = fleet.received("/webhook").into_iter().find(|it| it["alert"]["labels"]["rule"] == "tried");
+    let summary = page.unwrap()["alert"]["evidence"]["summary"].take();
+    assert!(summary.as_str().unwrap().contains(" 20"), "the page lacks its value: {summary}");
     for nth in 0..coordinators.len() {
         fleet.cluster.restart(Node::Coordinator(nth)).await?;
     }

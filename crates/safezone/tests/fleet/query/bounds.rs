@@ -30,6 +30,7 @@ async fn a_query_that_is_wrong_or_too_large_is_told_why() -> Result<()> {
         (json!({"value": "count()", "sites": "region > 1"}), "in `sites`"),
         (json!({"value": "count()", "by": ["custmer"]}), "in `by`: unknown field `custmer`"),
         (json!({"value": "count()", "by": ["site.zone"]}), "no site has the label `zone`"),
+        (json!({"value": "count()", "sites": "region == 'mars'"}), "no site counts"),
         (json!({"value": "count()", "window": "90d"}), "in `window`: a duration is at most 30 days"),
         (json!({"value": "count()", "top": 1001}), "from 1 to 1000"),
         (json!({"value": format!("{}count(){}", "(".repeat(5000), ")".repeat(5000))}), "deep"),
@@ -48,7 +49,9 @@ async fn a_query_that_is_wrong_or_too_large_is_told_why() -> Result<()> {
         let (status, answer) = (answer.status(), answer.json::<Value>().await?);
         assert!(status == 400 && answer["error"].as_str().unwrap().contains(words), "{words}: {answer}");
     }
-    assert_eq!(post(&cluster, 0, "/v1/query", &json!({"value": "a".repeat(20_000)})).await?.status(), 413);
+    let too_large = post(&cluster, 0, "/v1/query", &json!({"value": "a".repeat(20_000)})).await?;
+    assert_eq!(too_large.status(), 413);
+    assert!(too_large.text().await?.contains("16 KiB"));
     Ok(())
 }
 

@@ -226,5 +226,11 @@ async fn a_query_has_the_window_of_the_file_unless_it_names_another() -> Result<
     assert_eq!(rows(json!({"value": "count()"})).await, json!([{"values": {}, "records": 0, "value": 0.0}]));
     assert_eq!(rows(json!({"value": "count()", "window": "1h"})).await[0]["value"], 50.0);
     assert_eq!(rows(json!({"value": "count()[5m] offset 1s - count()[1s]"})).await[0]["value"], 50.0);
+
+    let before_the_fleet = "count()[5m] - count()[1m] offset 5m";
+    assert_eq!(rows(json!({"value": before_the_fleet, "by": ["customer"]})).await, json!([]));
+    let answer = query(&cluster, 0, &json!({"value": before_the_fleet})).await?;
+    assert_eq!(answer["rows"][0]["value"], Value::Null);
+    assert_eq!(answer["problems"][0]["detail"], "it has no records from as long ago as `offset` asks");
     Ok(())
 }
