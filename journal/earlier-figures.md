@@ -113,7 +113,7 @@ work (`5dc21c9`); the slow one was a virtual machine with 8 (`097f4e5`).
 
 Short runs with 64 rules on the fast machine have taken from 0.14 to 0.21 core, so that target is met only on a good processor.
 
-Those figures are from before [checkpoints](../docs/reference/site.md#checkpoints). With them (`837fa9c`, on the fast machine) the two take 28 and
+Those figures are from before [checkpoints](../docs/internals/site.md#checkpoints). With them (`837fa9c`, on the fast machine) the two take 28 and
 55 MiB. With reads slowed to 21 MB/s, as from a cold and shared disk, they restart in 0.85 and 1.47 s, where two rules took 13.2 s.
 That is a model of a slow disk; the full run above has real power losses.
 
@@ -155,3 +155,50 @@ a window of one minute. [The journal](prometheus-rival.md) has those runs.
 
 This is from before standbys had a mirror. Through 11 kills of leaders and sites no promise broke, and the slowest of 97 alerts took 1.8 s. A site took 0.09 cores and 138 MiB, and the leader 0.03 cores and 45 MiB.
 With a new stream after every kill, that was 3.8 messages and 5,300 bytes.
+
+# Figures that left the page with 0.3.0
+
+### Against the last release
+
+    safezone-lab backtest --scenario customers --sites 100 --duration 600s --seed 61873 --customers N --for 1m   # or 0s, and --protocol push
+
+These are bytes, with messages in brackets, for 100 sites with every key replayed. Each is one run, and none broke a promise. This release and push ran at `97ce5d91`.
+
+| Customers | This release | 1a9b12ab | Push |
+|---|--:|--:|--:|
+| 10,000, `for = "1m"` | 48 (0.22) | 60 (0.21) | 441 (0.11) |
+| 10,000, within 3 s | 161 (0.86) | 172 (0.78) | 1,485 (0.67) |
+| 100,000, `for = "1m"` | 148 (**0.36**, against a target of 0.34) | 621 (0.36) | 1,808 (0.11) |
+| 100,000, within 3 s | 404 (1.49) | 1,332 (1.09) | 4,773 (0.67) |
+
+## A tenth of the target
+
+With `--customers 100000 --seed 6312`, at `83205b65` and with no power loss of the leader, polls found a keyed rule with no answer for at most **6 s** in a failover, and 2 s otherwise.
+One host's record was lost, so that run's answers were not judged, and **no size has been shown to keep every promise**. [The journal](run-at-the-target.md) has every run.
+
+## Against the first version
+
+    scripts/bench-stories.sh CHECKOUT --sites 800 --rate 200 --fill 30s --duration 85s --seed N
+
+`ee0a794`, which ran the classic protocol, and `60a7b07d` took turns on 32 AMD EPYC cores. These are the ranges of [seeds 7411 to 7413](baseline.md#with-the-logs-on-disk).
+The three fleets of 800 real sites shared one disk and kept 20 cores busy. The stories are short and their windows are not full, which makes them dear.
+
+| Story | Commit | Messages | Bytes | Worst alert, s | Broken promises |
+|---|---|--:|--:|--:|--:|
+| `kestrel` | `ee0a794` | 0.97 to 1.24 | 195 to 248 | 0.59 to 0.98 | 0 |
+| | `60a7b07d` | 0.22 to 0.29 | 42 to 54 | 0.80 to 0.89 | 0 |
+| `waves` | `ee0a794` | 5.09 to 5.92 | 954 to 1,099 | 0.92 to 1.00 | 0 |
+| | `60a7b07d` | 0.58 to 0.62 | 95 to 101 | 0.90 to 2.04 | 0 |
+| `hover` | `ee0a794` | 6.75 to 8.52 | 1,244 to 1,560 | 0.95 to 1.14 | 0 |
+| | `60a7b07d` | 0.66 to 0.67 | 100 to 101 | 1.87 to 2.11 | 0 |
+
+## Measured only on earlier builds
+
+These are for rules over the whole fleet, on real processes and builds from before 1a9b12ab. [The journal](earlier-figures.md) has the commands and the runs.
+
+| | Result | Target |
+|---|---|---|
+| The leader, with 800 sites and 64 rules | 0.056 cores, 164 MiB | 0.25 cores, 256 MiB |
+| … with 10,000 sites | 0.20 cores, 191 MiB | 2 cores |
+| Against Prometheus, with 800 sites and 64 rules | 1/42 of its bytes, and 1/41 of its cores. With a window of one minute, **1/5.8** of its bytes | 1/40 and 1/20 |
+| Against the backtest, less its cold start | The same traffic within 3% | |
