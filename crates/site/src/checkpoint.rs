@@ -5,7 +5,7 @@
 //! costs a slow start, and what the log no longer has: the older part of a long window, and silent keys.
 
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -60,6 +60,17 @@ pub fn outlast_the_log(rules: &RuleSet) -> bool {
         .rules()
         .iter()
         .any(|rule| rule.span_ticks() > RECORD_TICKS || rule.key_limits.forget_after_ticks > 0)
+}
+
+/// Whether a file has the checksum that it ends with, as any checkpoint does.
+pub fn is_intact(path: &Path) -> io::Result<bool> {
+    /// The CRC-32 of any bytes that end with that of the others.
+    const RESIDUE: u32 = 0x2144_df1c;
+    let mut read = Checksummed { out: io::sink(), crc: crc32fast::Hasher::new(), error: None };
+    match io::copy(&mut BufReader::with_capacity(1 << 16, File::open(path)?), &mut read) {
+        Err(error) if files::is_unreadable(&error) => Ok(false),
+        outcome => outcome.map(|_| read.crc.finalize() == RESIDUE),
+    }
 }
 
 impl Checkpoint {

@@ -104,6 +104,19 @@ pub struct State {
 }
 
 impl State {
+    /// Reads a file that another may have open, and changes nothing.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        let (_, state) = newest(&std::fs::read(path)?).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(state)
+    }
+
+    /// Whether it has been made known that the log lacks these positions.
+    pub fn has_recorded(&self, hole: &RangeInclusive<u64>) -> bool {
+        let unlisted = [0..=self.lost.unwrap_or_default().position];
+        let recorded = self.holes.as_deref().unwrap_or(&unlisted);
+        recorded.iter().any(|it| it.contains(hole.start()) && it.contains(hole.end()))
+    }
+
     /// Whether the steady clock has run on since it was saved.
     pub fn is_of_this_boot(&self) -> bool {
         self.boot.is_some() && self.boot == safezone_net::boot_id()
@@ -211,9 +224,7 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
                 false
             }
         };
-        let slots = content.chunks(SLOT_BYTES).filter_map(|mut slot| frame::take(&mut slot));
-        let found = slots.filter_map(|json| serde_json::from_slice::<(u64, T)>(json).ok());
-        let newest = found.max_by_key(|(saves, _)| *saves);
+        let newest = newest(&content);
         let is_new = newest.is_none();
         let (saves, state) = newest.unwrap_or_else(|| (0, first()));
         let write_afresh = || files::replace_for_overwriting(path, &slot(saves, &state).repeat(2));
@@ -245,6 +256,12 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
         (self.saves, self.state) = (saves, state);
         Ok(())
     }
+}
+
+/// The value of the newer intact slot, and how many saves it took.
+fn newest<T: DeserializeOwned>(content: &[u8]) -> Option<(u64, T)> {
+    let slots = content.chunks(SLOT_BYTES).filter_map(|mut slot| frame::take(&mut slot));
+    slots.filter_map(|json| serde_json::from_slice(json).ok()).max_by_key(|(saves, _)| *saves)
 }
 
 fn slot(saves: u64, state: &impl Serialize) -> Vec<u8> {

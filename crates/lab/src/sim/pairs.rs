@@ -1,12 +1,14 @@
 //! What the world knows of its pairs: which machine a fault or a batch goes to, and when a pair has an excuse.
 
 use rand::seq::IndexedRandom;
+use safezone_protocol::Tick;
 use safezone_protocol::pair::{InSyncSet, MemberId};
 use safezone_simnet::{Loss, Node};
 
-use super::plan::{Fault, Plan, Target, id_of};
+use super::plan::{Disk, Fault, Plan, Target, id_of};
 use super::site::{KEEPALIVE_MS, Pair};
-use super::world::World;
+use super::world::{Outside, World};
+use crate::promises::{FaultKind, FaultSpan};
 
 /// Over a longer round trip to the coordinators, a takeover may outlast the deadline of a cut.
 pub const NEAR_MS: u64 = 60;
@@ -37,6 +39,24 @@ impl Fault {
     pub(super) fn pair(&self) -> Option<usize> {
         let (Target::Active(site) | Target::Partner(site)) = self.target()? else { return None };
         Some(site)
+    }
+}
+
+impl Outside<'_> {
+    /// A pair goes on under a new log id, and is in doubt for a window. Only a restore and a lost disk together excuse that.
+    pub(super) fn note_doubted_pair(&mut self, site: usize) {
+        let loses_disk = |fault: &Fault| matches!(fault, Fault::Kill(_, disk) | Fault::PowerLoss(_, disk) if *disk != Disk::Intact);
+        let mut faults = self.plan.episodes.iter().map(|episode| &episode.fault);
+        let is_restored = faults.clone().any(|fault| matches!(fault, Fault::StoreRollback(_)));
+        assert!(is_restored && faults.any(loses_disk), "site-{site} reports a loss for no reason");
+        // No batch has this tick, so the checker still asks for every one.
+        let kind = FaultKind::InputLost { site, ticks: Tick(0)..=Tick(0), noticeable: false };
+        let from_ms = self.agenda.now_ms;
+        self.record.faults.push(FaultSpan {
+            from_ms,
+            until_ms: from_ms + self.configs.longest_window_ms(),
+            kind,
+        });
     }
 }
 

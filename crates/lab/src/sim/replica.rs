@@ -368,7 +368,7 @@ impl Process {
         }
         self.machine.set_queue_delay(self.intake.delay_ms(outside.agenda.now_ms));
         self.machine.handle_step(now);
-        self.tell_members(outside);
+        self.tell_members(outside, now);
         let (coverage, fleet) = (self.machine.coverage(now), &self.copy.stored.fleet);
         outside.listener.note_step(id.0.into(), outside.agenda.now_ms, coverage, fleet);
         self.view = self.machine.view(now);

@@ -87,9 +87,14 @@ impl Cluster {
         let what = format!("both members of {name} are in sync; see {}", self[members[0]].log.display());
         wait_until(&what, START_PATIENCE, async || {
             let leader = Node::Coordinator(self.leader().await.ok()?);
+            for node in members {
+                self.ask(node, "/readyz").await?;
+            }
+            // Before they are ready, it may describe a set that is about to be replaced. After, one that they have yet to hear.
             let described = self.get(leader, &format!("/v1/sites/{name}")).await?;
-            for (node, nth) in members.into_iter().zip(0..) {
-                self.ask(node, "/readyz").await.filter(|_| described["members"][nth]["in_sync"] == true)?;
+            (0..2).all(|nth| described["members"][nth]["in_sync"] == true).then_some(())?;
+            for node in members {
+                self.ask(node, "/readyz").await?;
             }
             Some(if described["members"][0]["active"] == true { members } else { [members[1], members[0]] })
         })

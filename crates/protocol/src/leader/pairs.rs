@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Leader;
-use crate::pair::{Ask, Controller, Decision, Records, Wish};
-use crate::timing::CUT_DEADLINE_MS;
+use crate::pair::{Ask, Controller, Decision, Records, Role, Wish};
+use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
 use crate::{Epoch, Now, SiteId, SiteView};
 
 #[derive(Clone, Debug, Default)]
@@ -14,29 +14,51 @@ pub(super) struct Pairs {
     /// When a member that is not in sync last asked for the lead, on the steady clock.
     stranded_ms: BTreeMap<SiteId, u64>,
     calls: BTreeSet<SiteId>,
+    /// The pairs whose active member has not answered a call, each with the standby's answer and when that came.
+    unanswered: BTreeMap<SiteId, Option<(u64, Ask)>>,
 }
 
 impl Leader {
     pub(crate) fn handle_ask(&mut self, now: Now, site: SiteId, ask: Ask) {
-        let Some(member) = self.fleet.sites.get(site.index()).filter(|it| !it.retired) else { return };
+        match (self.decide(now, site, ask), ask.wish) {
+            (Decision::Stranded, _) => _ = self.pairs.stranded_ms.insert(site, now.steady_ms),
+            (Decision::Nothing, Wish::Call) => _ = self.pairs.calls.insert(site),
+            (Decision::Nothing, Wish::Answer) => self.note_answer(now, site, ask),
+            _ => {}
+        }
+    }
+
+    fn decide(&mut self, now: Now, site: SiteId, ask: Ask) -> Decision {
+        let Some(member) = self.fleet.sites.get(site.index()).filter(|it| !it.retired) else {
+            return Decision::Nothing;
+        };
         let (lineage, mark) = (self.publisher.lineage(), self.sites.mark(site).unwrap_or_default());
         let is_unheard_since = |tick: &_| mark.tick <= *tick && !self.sites.is_attending(site);
         let records = Records {
             set: lineage.pairs.get(&site).copied(),
             era: lineage.generation.began,
             unused_generation: Epoch(Epoch::start_of(self.term).0 + 1),
-            position: mark.position,
+            // One that follows has compared its log with the one that the mark is of, and the mark may be newer than its ask.
+            position: if ask.word.role == Role::Following { 0 } else { mark.position },
+            tick: now.tick(),
             accepted_loss: member.accepted_loss(self.fleet.version).filter(is_unheard_since),
         };
-        match self.pairs.controllers.entry(site).or_default().decide(ask, records) {
-            Decision::Commit(set) => {
-                self.pairs.stranded_ms.remove(&site);
-                self.publisher
-                    .edit_lineage(|lineage| _ = Arc::make_mut(&mut lineage.pairs).insert(site, set));
-            }
-            Decision::Stranded => _ = self.pairs.stranded_ms.insert(site, now.steady_ms),
-            Decision::Nothing if ask.wish == Wish::Call => _ = self.pairs.calls.insert(site),
-            Decision::Nothing => {}
+        let decision = self.pairs.controllers.entry(site).or_default().decide(ask, records);
+        if let Decision::Commit(set) = decision {
+            self.pairs.stranded_ms.remove(&site);
+            self.pairs.unanswered.remove(&site);
+            self.publisher.edit_lineage(|lineage| _ = Arc::make_mut(&mut lineage.pairs).insert(site, set));
+        }
+        decision
+    }
+
+    fn note_answer(&mut self, now: Now, site: SiteId, ask: Ask) {
+        let (word, set) = (ask.word, self.publisher.lineage().pairs.get(&site));
+        if set.is_some_and(|set| set.active.member == word.saved.disk.member) {
+            self.pairs.unanswered.remove(&site);
+        } else if let Some(answer @ None) = self.pairs.unanswered.get_mut(&site) {
+            let can_lead = word.role == Role::Following && word.saved.is_in_sync() && !word.is_leaving;
+            *answer = can_lead.then_some((now.steady_ms, ask));
         }
     }
 
@@ -46,7 +68,19 @@ impl Leader {
         self.pairs.calls.extend(has_standby.then_some(site));
     }
 
-    pub(crate) fn take_calls(&mut self) -> BTreeSet<SiteId> {
+    /// Call it after each step. It first gives the lead to each standby whose partner's answer is overdue. Both answers wait
+    /// in the same queues, so a leader that is slow replaces nobody.
+    pub(crate) fn take_calls(&mut self, now: Now) -> BTreeSet<SiteId> {
+        let heard_ms = self.heard_through(now).steady_ms;
+        let is_overdue = |_: &_, answer: &mut Option<(u64, Ask)>| {
+            answer.is_some_and(|(ms, _)| ms + PATIENCE_MS <= heard_ms)
+        };
+        for (site, answer) in Vec::from_iter(self.pairs.unanswered.extract_if(.., is_overdue)) {
+            answer
+                .into_iter()
+                .for_each(|(_, ask)| _ = self.decide(now, site, Ask { wish: Wish::Lead, ..ask }));
+        }
+        self.pairs.calls.iter().for_each(|site| _ = self.pairs.unanswered.entry(*site).or_default());
         std::mem::take(&mut self.pairs.calls)
     }
 

@@ -16,6 +16,8 @@ pub struct Records {
     pub position: u64,
     /// An operator has given up its input through this tick, and it has not been heard since.
     pub accepted_loss: Option<Tick>,
+    /// The tick that is running.
+    pub tick: Tick,
 }
 
 /// What becomes of an [`Ask`].
@@ -58,7 +60,8 @@ impl Controller {
         // A pair begins with the lone site's own log, and with no other that a new member's directory may hold.
         let is_long_enough = word.position >= records.position;
         let is_sound = set.generation > InSyncSet::FIRST || (set.active == saved.disk && is_long_enough);
-        if !is_confirmed && is_sound && self.is_vouched_for(set) {
+        let has_its_disks = self.has_its_disks(set).filter(|_| !is_confirmed && is_sound);
+        if has_its_disks == Some(true) {
             *self = Self::default();
             return Decision::Commit(InSyncSet { generation, ..set });
         }
@@ -74,22 +77,31 @@ impl Controller {
                 let tenure = if set.active == saved.disk { set.tenure } else { generation };
                 Decision::Commit(InSyncSet { tenure, ..alone })
             }
+            // The part of the store that is lost may have made the disk that is gone the only one. Waiting would bring nothing
+            // back, so the site goes on and reports that input may be lost.
+            Wish::Lead if has_its_disks == Some(false) && saved.is_in_sync() => {
+                *self = Self::default();
+                Decision::Commit(InSyncSet {
+                    lost_through: set.lost_through.max(Some(records.tick)),
+                    ..alone
+                })
+            }
             Wish::Lead if records.accepted_loss > set.lost_through => {
                 Decision::Commit(InSyncSet { lost_through: records.accepted_loss, ..alone })
             }
             Wish::Lead => Decision::Stranded,
-            Wish::Add(_) | Wish::Confirm | Wish::Call => Decision::Nothing,
+            Wish::Add(_) | Wish::Confirm | Wish::Call | Wish::Answer => Decision::Nothing,
         }
     }
 
-    /// Whether no member can know a later set. Both must have spoken, from each disk that such a set could have made active.
-    fn is_vouched_for(&self, set: InSyncSet) -> bool {
-        let [Some(a), Some(b)] = self.words else { return false };
+    /// Once both have spoken: whether they have each disk that a later set could have made active, so that there was none.
+    fn has_its_disks(&self, set: InSyncSet) -> Option<bool> {
+        let [a, b] = [self.words[0]?, self.words[1]?];
         // Two lone sites' disks each have a first set, and nothing tells whose records to give up.
         if a.set != b.set && a.generation() == b.generation() {
-            return false;
+            return None;
         }
         let invited = [a, b].into_iter().filter(|word| word.set == Some(set)).filter_map(|word| word.invited);
-        set.disks().chain(invited).all(|disk| [a.disk, b.disk].contains(&disk))
+        Some(set.disks().chain(invited).all(|disk| [a.disk, b.disk].contains(&disk)))
     }
 }

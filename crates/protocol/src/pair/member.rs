@@ -95,7 +95,7 @@ impl Member {
         });
     }
 
-    /// Whether the partner is cut off from a leader that this member hears, or cannot write its log.
+    /// Whether the partner cannot write its log.
     pub fn set_partner_failing(&mut self, is_failing: bool) {
         self.is_partner_failing = is_failing;
     }
@@ -227,6 +227,7 @@ impl Member {
 
     /// Gives whether it has stopped serving, and whether it has closed the link.
     fn settle(&mut self, before: Saved) -> (bool, bool) {
+        self.succeed_former_disk();
         self.compare_logs();
         let (saved, role) = (self.own.saved, self.own.role);
         let is_same_tenure = saved.set.map(|set| set.tenure) == before.set.map(|set| set.tenure);
@@ -261,6 +262,22 @@ impl Member {
     /// The partner's word, once both know the same set.
     fn partner_in_step(&self) -> Option<Word> {
         self.partner.filter(|partner| partner.saved.set == self.own.saved.set)
+    }
+
+    /// If both disks of the set are gone, as when a pair is moved, nothing better than the longer copy can come. It takes its
+    /// former place, and has only the safeguards of a lone site.
+    fn succeed_former_disk(&mut self) {
+        let Some(partner) = self.partner_in_step().filter(|_| self.store != Store::Unreachable) else {
+            return;
+        };
+        let rank = |Word { saved, position, .. }: Word| {
+            let (set, former) = saved.set.zip(saved.former)?;
+            set.lists(former).then_some((position, set.active == former))
+        };
+        let is_longer = rank(self.own).zip(rank(partner)).is_some_and(|(own, other)| own > other);
+        if let Some(disk) = self.own.saved.former.take_if(|_| is_longer) {
+            (self.own.saved.disk, self.own.saved.is_whole) = (disk, true);
+        }
     }
 
     /// Of two listed disks, the one with the longer log has every acknowledged batch. The other may be an old copy.
@@ -305,7 +322,7 @@ impl Member {
                 } else {
                     self.unused_id = self.unused_id.wrapping_add(1);
                     self.own.saved.disk.id = self.unused_id;
-                    self.own.saved.is_whole = false;
+                    (self.own.saved.is_whole, self.own.saved.former) = (false, None);
                 }
                 self.own.role = Role::Following;
             }

@@ -72,7 +72,7 @@ pub struct InSyncSet {
     pub active: Disk,
     /// The other, unless the pair is down to one.
     pub standby: Option<Disk>,
-    /// The last loss of input that an operator has accepted so that a disk outside the set could go on.
+    /// Input up to this tick may have been on a disk that the pair has gone on without. The log took a new id then.
     pub lost_through: Option<Tick>,
 }
 
@@ -107,13 +107,22 @@ pub struct Saved {
     pub invited: Option<Disk>,
     /// The latest [`Announcement::era`] that it has heard. It takes no set from an earlier one.
     pub era: Epoch,
+    /// The disk that this one was until it was found to be [a copy, or damaged](Self::disowned).
+    #[serde(default)]
+    pub former: Option<Disk>,
 }
 
 impl Saved {
     /// That of a data directory which has not been a member's. One that `has_records` has been a lone site's, and goes on.
     pub fn new(disk: Disk, has_records: bool) -> Self {
         let set = has_records.then(|| InSyncSet::first(disk));
-        Self { disk, is_whole: has_records, set, invited: None, era: Epoch(0) }
+        Self { disk, is_whole: has_records, set, invited: None, era: Epoch(0), former: None }
+    }
+
+    /// That of a directory which is a copy, or is damaged. It may lack any batch, so it is no longer the disk that a set lists.
+    #[must_use]
+    pub fn disowned(self, unused_id: u64) -> Self {
+        Self { disk: Disk { id: unused_id, ..self.disk }, is_whole: false, former: Some(self.disk), ..self }
     }
 
     /// Whether it is the whole of its set, as far as it knows.
@@ -188,9 +197,11 @@ pub enum Wish {
     Add(Disk),
     /// To have both members [called](ToMember::Call).
     Call,
+    /// It has heard a call. If the active member does not say so too, a standby that is in sync wants the lead.
+    Answer,
 }
 
-/// From a member to a coordinator. It is repeated for as long as it holds.
+/// From a member to a coordinator. It is repeated for as long as it holds, unless it is an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ask {
     /// Who asks.
@@ -213,7 +224,7 @@ pub struct Announcement {
 pub enum ToMember {
     /// Sent when their link comes up, and with each change.
     Announce(Announcement),
-    /// The leader is waiting for the site. If only the standby hears this, its partner is cut off.
+    /// The leader is waiting for the site. If only the standby's answer comes, its partner is cut off.
     Call,
 }
 

@@ -41,8 +41,6 @@ pub struct Beat {
     /// Where it stands.
     pub word: Word,
     health: Health,
-    /// How long ago the leader last [called](super::ToMember::Call) it.
-    called_ago_ms: Option<u64>,
 }
 
 /// A [`Member`]'s timers. All instants are on the steady clock.
@@ -55,8 +53,6 @@ pub struct Watchdog {
     /// When the partner will have had its time.
     waited_ms: Option<u64>,
     called_ms: Option<u64>,
-    /// The first call that this member has heard and its partner has not.
-    missed_call_ms: Option<u64>,
     partner_health: Health,
     last_beat: Option<(u64, Word, Health)>,
     last_ask: Option<(u64, Ask)>,
@@ -74,9 +70,7 @@ impl Watchdog {
     }
 
     /// The partner's beat has come.
-    pub fn handle_beat(&mut self, now_ms: u64, beat: Beat, member: &mut Member) {
-        let called_ms = beat.called_ago_ms.map(|ago_ms| now_ms.saturating_sub(ago_ms) + PATIENCE_MS);
-        self.missed_call_ms.take_if(|missed_ms| called_ms >= Some(*missed_ms));
+    pub fn handle_beat(&mut self, beat: Beat, member: &mut Member) {
         self.partner_health = beat.health;
         member.handle_partner(beat.word);
     }
@@ -102,10 +96,11 @@ impl Watchdog {
         self.silent_ms.map(|ms| ms - SILENCE_MS + QUIET_MS)
     }
 
-    /// The leader has called.
-    pub fn handle_call(&mut self, now_ms: u64) {
-        (self.called_ms, self.last_beat) = (Some(now_ms), None);
-        self.missed_call_ms = self.silent_ms.and(self.missed_call_ms.or(Some(now_ms)));
+    /// The leader has called. Gives the answer, which goes to that coordinator alone.
+    #[must_use]
+    pub fn handle_call(&mut self, now_ms: u64, member: &Member) -> Ask {
+        self.called_ms = Some(now_ms);
+        Ask { word: member.word(), wish: Wish::Answer }
     }
 
     /// Time has passed. True if the link must be closed.
@@ -113,17 +108,14 @@ impl Watchdog {
         if self.waited_ms.take_if(|due_ms| *due_ms <= now_ms).is_some() {
             member.handle_waited();
         }
-        self.missed_call_ms.take_if(|_| self.called_ms.is_none_or(|ms| ms + CUT_DEADLINE_MS <= now_ms));
-        let is_cut_off = self.missed_call_ms.is_some_and(|ms| ms + PATIENCE_MS <= now_ms);
-        member.set_partner_failing(is_cut_off || self.partner_health == Health::DiskFailing);
+        member.set_partner_failing(self.partner_health == Health::DiskFailing);
         self.silent_ms.is_some_and(|due_ms| due_ms <= now_ms)
     }
 
     /// When to call [`Self::step`] and the polls, unless an input comes first.
     pub fn poll_timeout(&self, now_ms: u64) -> u64 {
         let beat_ms = self.last_beat.map_or(now_ms, |(sent_ms, ..)| sent_ms) + BEAT_MS;
-        let missed_ms = self.missed_call_ms.map(|ms| ms + PATIENCE_MS);
-        let others = [self.silent_ms, self.quiet_due_ms(), self.waited_ms, missed_ms];
+        let others = [self.silent_ms, self.quiet_due_ms(), self.waited_ms];
         others.into_iter().flatten().filter(|due_ms| *due_ms > now_ms).fold(beat_ms, u64::min)
     }
 
@@ -137,7 +129,7 @@ impl Watchdog {
             return None;
         }
         self.last_beat = Some((now_ms, word, health));
-        Some(Beat { word, health, called_ago_ms: self.called_ms.map(|ms| now_ms.saturating_sub(ms)) })
+        Some(Beat { word, health })
     }
 
     /// What to send every coordinator now. A calm pair has nothing.

@@ -28,7 +28,7 @@ pub enum Step {
     Exit(usize),
     Wait(usize),
     Write(usize),
-    /// Only once a disk has been lost, and nothing else helps.
+    /// Only once a disk has been lost, no member is in sync, and nothing else helps.
     AcceptLoss(usize),
 
     Kill(usize),
@@ -42,7 +42,12 @@ pub enum Step {
     Leave(usize),
     EmptyDisk(usize),
     BackUpDisk(usize),
+    /// The backup is put back as a snapshot, which its process cannot tell from its own disk.
     OldDisk,
+    /// It is put back as a copy, at any time.
+    CopiedDisk,
+    /// Both stop, and start again on copies of their disks.
+    MoveDisks,
     HoldUpAsk(usize),
     HoldUpAnnouncement,
     Failover,
@@ -97,10 +102,10 @@ impl World {
         [Start(0), Start(1), SendRound(0), SendRound(1), Acknowledge(0), Acknowledge(1)];
 
     #[rustfmt::skip]
-    pub const FAULTS: [Step; 23] = [
+    pub const FAULTS: [Step; 25] = [
         Kill(0), Kill(1), PowerCut(0), PowerCut(1), DieInRound(0), DieInRound(1), TimeOut(0), TimeOut(1), Suspect(0),
         Suspect(1), Leave(0), Leave(1), EmptyDisk(0), EmptyDisk(1), BackUpDisk(0), BackUpDisk(1), OldDisk, HoldUpAsk(0),
-        HoldUpAsk(1), HoldUpAnnouncement, Failover, BackUpStore, RestoreStore,
+        HoldUpAsk(1), HoldUpAnnouncement, Failover, BackUpStore, RestoreStore, CopiedDisk, MoveDisks,
     ];
 
     /// Both have just started. If it `was_lone`, the site has one batch, on the disk of `b`.
@@ -309,7 +314,7 @@ impl World {
     fn is_stuck(&self) -> bool {
         let mut others = Self::STEPS.into_iter().filter(|step| !matches!(step, AcceptLoss(_)));
         self.has_lost_a_disk
-            && self.nodes.iter().all(|node| node.engine.is_none() || node.is_awaited)
+            && self.nodes.iter().all(|node| !node.directory.saved.is_in_sync())
             && others.all(|step| self.after(step).is_none_or(|next| next == *self))
     }
 
@@ -347,12 +352,29 @@ impl World {
     /// The leader's mark is left at 0, since it may lag by any number of batches.
     fn decide(&mut self, ask: Ask, accepted_loss: Option<Tick>) -> Decision {
         let (set, unused_generation) = (self.stored.set, Epoch(self.term * 100 + 1));
-        let records = Records { set, era: self.stored.era, unused_generation, position: 0, accepted_loss };
+        let (era, tick) = (self.stored.era, Tick(self.term * 10));
+        let records = Records { set, era, unused_generation, position: 0, accepted_loss, tick };
         let decision = self.controller.decide(ask, records);
         if let Decision::Commit(set) = decision {
+            let is_loss_reported = accepted_loss.is_none()
+                && set.lost_through > ask.word.saved.set.and_then(|it| it.lost_through)
+                && set.tenure == set.generation;
+            if let Some(acknowledged) = self.acknowledged.as_mut().filter(|_| is_loss_reported) {
+                assert!(
+                    self.has_lost_a_disk && era > Epoch(0),
+                    "only a lost disk and a restore together cast doubt"
+                );
+                acknowledged.truncate(self.nodes[set.active.member as usize].directory.log.len());
+            }
             self.stored.set = Some(set);
         }
         decision
+    }
+
+    fn start_on_copy(&mut self, index: usize, directory: Directory) {
+        let saved = directory.saved.disowned(self.unused_id(index) + 50);
+        self.nodes[index] = Node::stopped(Directory { saved, is_unsynced: false, ..directory });
+        self.has_lost_a_disk = true;
     }
 
     fn suffer(&mut self, fault: Step) -> Option<()> {
@@ -400,6 +422,14 @@ impl World {
                 (!may_be_alone).then_some(())?;
                 (self.nodes[index], self.unwitting, self.has_lost_a_disk) =
                     (Node::stopped(directory), Some(index), true);
+            }
+            CopiedDisk if !self.has_lost_a_disk => {
+                let (index, directory) = self.disk_backup.take()?;
+                self.nodes[1 - index].directory.saved.set?;
+                self.start_on_copy(index, directory);
+            }
+            MoveDisks if !self.has_lost_a_disk => {
+                (0..2).for_each(|index| self.start_on_copy(index, self.nodes[index].directory.clone()));
             }
             HoldUpAsk(index) if self.late_ask.is_none() => {
                 self.late_ask = Some(self.nodes[index].member.as_ref()?.ask()?)

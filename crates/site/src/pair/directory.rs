@@ -2,18 +2,22 @@
 
 use std::io::{self, Read};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::ensure;
 use safezone_protocol::Tick;
 use safezone_protocol::pair::{Disk, InSyncSet, MemberId, Saved};
+use serde::{Deserialize, Serialize};
 
+use super::mending;
 use crate::daemon::SiteArgs;
 use crate::log::format::Contents;
 use crate::log::{Catalog, Misread, Place, Segment};
 use crate::state::{Slots, StateFile};
 use crate::writer::{LOG_DIR, STATE_FILE};
-use crate::{files, owner, recovery};
+use crate::{checkpoint, files, owner, recovery};
 
 const FILE: &str = "pair";
 
@@ -23,37 +27,90 @@ pub const HEAD_BYTES: usize = 32;
 /// A follower promises the tick that is running, and its horizon is exact only to a few milliseconds.
 const PROMISE_LEAD_TICKS: u64 = 2;
 
-/// What the member has saved, and where its log ends.
-pub fn open(args: &SiteArgs, member: MemberId) -> anyhow::Result<(Slots<Saved>, u64)> {
-    files::create_dir(&args.data.join(LOG_DIR))?;
-    let position = position(&args.data)?;
-    owner::claim(&args.data, &args.name, position > 0)?;
-    let fresh = Saved::new(Disk { member, id: rand::random() }, position > 0);
-    let mut saved = Slots::open(&args.data.join(FILE), || fresh)?;
-    // It has taken records as a lone site since a start that found no partner.
-    if saved.get().set.is_none() {
-        saved.save(|saved| *saved = Saved { era: saved.era, ..fresh })?;
+/// What a member keeps beside its log.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Kept {
+    #[serde(flatten)]
+    pub saved: Saved,
+    /// That of the state's file. It changes every few seconds, so whatever puts a backup in place makes it anew.
+    birth: Option<Birth>,
+}
+
+/// A file's inode, and when that was made. No copy of it has both.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Birth(u64, Option<SystemTime>);
+
+impl Birth {
+    fn of_state(data: &Path) -> io::Result<Self> {
+        StateFile::open(&data.join(STATE_FILE))?;
+        std::fs::metadata(data.join(STATE_FILE)).map(|file| Self(file.ino(), file.created().ok()))
     }
-    let own = saved.get().disk.member;
+}
+
+/// A directory that has been looked over.
+pub struct Opened {
+    pub kept: Slots<Kept>,
+    /// Where its log ends.
+    pub position: u64,
+    /// Whether its log may lack batches that the partner's has.
+    pub may_have_holes: bool,
+}
+
+/// A directory that is a copy, or is damaged, [leaves the set](Saved::disowned).
+pub fn open(args: &SiteArgs, member: MemberId) -> anyhow::Result<Opened> {
+    let data = &args.data;
+    files::create_dir(&data.join(LOG_DIR))?;
+    let (position, birth) = (position(data)?, Birth::of_state(data)?);
+    owner::claim(data, &args.name, position > 0)?;
+    let fresh = Saved::new(Disk { member, id: rand::random() }, position > 0);
+    let mut kept = Slots::open(&data.join(FILE), || Kept { saved: fresh, birth: None })?;
+    let saved = kept.get().saved;
+    // It has taken records as a lone site since a start that found no partner.
+    let saved = if saved.set.is_none() { Saved { era: saved.era, ..fresh } } else { saved };
+    let own = saved.disk.member;
     ensure!(
         own == member,
         "it is member {own}'s; give --member {own}, or empty it to have it catch up as member {member}"
     );
-    Ok((saved, position))
+    let is_copy = kept.get().birth.is_some_and(|known| known != birth) && saved != fresh;
+    // One that is alone has no better disk to give way to, and its site is down for as long as it reads.
+    let is_damaged = !saved.is_alone() && is_damaged(data)?;
+    if is_copy || is_damaged {
+        tracing::warn!(
+            is_copy,
+            is_damaged,
+            "this directory may lack acknowledged batches, so it must catch up"
+        );
+    }
+    let may_have_holes = is_damaged || (saved.is_alone() && saved.set != Some(InSyncSet::first(saved.disk)));
+    let saved = if is_copy || is_damaged { saved.disowned(rand::random()) } else { saved };
+    kept.save(|kept| *kept = Kept { saved, birth: Some(birth) })?;
+    Ok(Opened { kept, position, may_have_holes })
+}
+
+fn is_damaged(data: &Path) -> io::Result<bool> {
+    let checkpoint = data.join(checkpoint::FILE);
+    Ok(!mending::holes(data, |_| ())?.is_empty()
+        || (checkpoint.try_exists()? && !checkpoint::is_intact(&checkpoint)?))
 }
 
 /// Fails unless a lone site may run on this directory.
 pub fn check_alone(data: &Path) -> anyhow::Result<()> {
     let path = data.join(FILE);
     if path.try_exists()? {
-        let saved =
-            *Slots::open(&path, || Saved::new(Disk { member: MemberId::A, id: rand::random() }, true))?.get();
+        let saved = Saved::new(Disk { member: MemberId::A, id: rand::random() }, true);
+        let mut kept = Slots::open(&path, || Kept { saved, birth: None })?;
+        let Kept { saved, birth } = *kept.get();
         ensure!(
             saved.set.is_none() || saved.is_alone(),
             "it is member {}'s, and the other member may have batches that it lacks. To make the site a lone one, run this \
              member with its --member flags, stop the other, and wait until `safezone sites list` shows this one alone in sync",
             saved.disk.member
         );
+        // A lone site's directory may be moved.
+        if birth.is_some() {
+            kept.save(|kept| kept.birth = None)?;
+        }
     }
     Ok(())
 }
@@ -86,10 +143,9 @@ pub fn prepare_to_serve(data: &Path, set: InSyncSet, promised: Option<Tick>) -> 
     state.save(|state| {
         state.open = state.open.max(promised + 1);
         // The lost disk gave out positions that this log will give out again.
-        if let Some(tick) = set.lost_through.filter(|tick| Some(*tick) > state.accepted_loss) {
+        if let Some(tick) = set.lost_through.filter(|tick| Some(*tick) > state.lost.map(|lost| lost.tick)) {
             state.renew_log();
             state.note_loss(Place { tick, position: 0 });
-            state.accepted_loss = Some(tick);
         }
     })
 }

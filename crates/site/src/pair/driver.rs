@@ -7,16 +7,18 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use safezone_protocol::pair::{
-    Announcement, Ask, Beat, Feed, Health, InSyncSet, Member, Output, Role, Saved, ToMember, Watchdog,
+    Announcement, Beat, Feed, Health, InSyncSet, Member, Output, Role, ToMember, Watchdog,
 };
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::directory::{Kept, Opened};
 use super::follower::Progress;
 use super::forward::Forwarder;
 use super::front::{Front, HOLD, Route};
 use super::head_start::HeadStart;
-use super::links::{Link, Outbox, PartnerChannel};
+use super::links::{Asks, Link, Outbox, PartnerChannel};
+use super::mending::Mender;
 use super::message::Message;
 use super::service::{Service, Start};
 use super::{directory, feed, follower};
@@ -50,8 +52,9 @@ pub struct Driver {
     url: String,
     front: Arc<Front>,
     events: Events,
-    asks: watch::Sender<Option<Ask>>,
-    saved: Slots<Saved>,
+    asks: Vec<Asks>,
+    kept: Slots<Kept>,
+    mender: Arc<Mender>,
     member: Member,
     watchdog: Watchdog,
     /// What each coordinator that is linked has last announced.
@@ -75,22 +78,30 @@ impl Driver {
     pub fn new(
         site: Arc<Setting>,
         url: String,
-        (saved, position): (Slots<Saved>, u64),
+        Opened { kept, position, may_have_holes }: Opened,
         front: Arc<Front>,
-        asks: watch::Sender<Option<Ask>>,
+        asks: Vec<Asks>,
         events: Events,
     ) -> Self {
         lock(&front.standby.progress).position = position;
+        let mender = Arc::new(Mender::new(
+            &site.args.data,
+            front.partner.clone(),
+            front.standby.clone(),
+            may_have_holes,
+        ));
+        site.runtime.spawn(mender.clone().watch());
         Self {
             announcements: vec![None; site.args.coordinators.len()],
-            member: Member::new(*saved.get(), position, rand::random()),
+            member: Member::new(kept.get().saved, position, rand::random()),
             watchdog: Watchdog::new(now_ms()),
             site,
             url,
             front,
             events,
             asks,
-            saved,
+            kept,
+            mender,
             link: None,
             links_made: 0,
             copying: None,
@@ -137,15 +148,17 @@ impl Driver {
                     &self.site.runtime,
                 ));
                 self.watchdog.handle_heard(now_ms());
-                beat.into_iter().for_each(|beat| self.watchdog.handle_beat(now_ms(), beat, &mut self.member));
+                beat.into_iter().for_each(|beat| self.watchdog.handle_beat(beat, &mut self.member));
             }
             Event::Beat(id, beat) if is_up(id) => {
                 self.watchdog.handle_heard(now_ms());
-                self.watchdog.handle_beat(now_ms(), beat, &mut self.member);
+                self.watchdog.handle_beat(beat, &mut self.member);
             }
             Event::Level(id) if is_up(id) => self.member.handle_level(),
             Event::LinkFailed(id, error) if is_up(id) => self.lose_link(&error)?,
-            Event::Coordinator(_, Some(ToMember::Call)) => self.watchdog.handle_call(now_ms()),
+            Event::Coordinator(nth, Some(ToMember::Call)) => {
+                let _ = self.asks[nth].try_send(self.watchdog.handle_call(now_ms(), &self.member));
+            }
             Event::Coordinator(nth, message) => {
                 self.announcements[nth] = message.and_then(ToMember::announcement);
                 // Some copies of the store may lag.
@@ -181,7 +194,7 @@ impl Driver {
             let _ = link.outbox.send(Message::Beat(beat));
         }
         if let Some(ask) = self.watchdog.poll_ask(now_ms(), &self.member) {
-            self.asks.send_replace(Some(ask));
+            self.asks.iter().for_each(|asks| _ = asks.try_send(ask));
         }
         self.start_feed()?;
         let (own, partner) = (self.member.word(), self.member.partner());
@@ -233,13 +246,13 @@ impl Driver {
         while let Some(output) = self.member.poll_output() {
             match output {
                 Output::Save(saved) => {
-                    if let Some(set) = saved.set.filter(|_| saved.set != self.saved.get().set) {
+                    if let Some(set) = saved.set.filter(|_| saved.set != self.kept.get().saved.set) {
                         let (active, standby) =
                             (set.active.member, set.standby.map(|disk| disk.member.to_string()));
                         tracing::info!(generation = %set.generation, %active, standby, "the in-sync set has changed");
                     }
-                    self.saved
-                        .save(|it| *it = saved)
+                    self.kept
+                        .save(|kept| kept.saved = saved)
                         .context("cannot save this member's part in its pair")?;
                 }
                 Output::Await(is_awaited) => {
@@ -266,7 +279,7 @@ impl Driver {
             (self.url.clone(), self.front.standby.registry(), self.head_start.take());
         let (mirror, start) = (
             Mirror::new(set.tenure, self.is_awaited, position),
-            Start { set, url, registry, promised, head_start },
+            Start { set, url, registry, promised, head_start, mender: self.mender.clone() },
         );
         self.service = Some(Service::start(self.site.clone(), mirror, start, self.events.clone())?);
         Ok(())
@@ -301,7 +314,11 @@ impl Driver {
         tracing::info!(position = self.member.word().position, "catching up with the active member");
         self.head_start = None;
         let (data, progress) = (self.site.args.data.clone(), self.front.standby.progress.clone());
-        self.copy("follower", move |_, ends| follower::run(&data, progress, ends))
+        let (runtime, mender) = (self.site.runtime.clone(), self.mender.clone());
+        self.copy("follower", move |_, ends| {
+            runtime.block_on(mender.prepare());
+            follower::run(&data, progress, ends)
+        })
     }
 
     fn copy(

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -15,7 +15,7 @@ use safezone_protocol::pair::SILENCE_MS;
 use super::message::{End, Held, Message, Receipt, Round};
 use super::{directory, files, links};
 use crate::lock;
-use crate::log::{Place, Segment};
+use crate::log::{Catalog, Place, Segment, frame};
 use crate::mirror::{Mirror, Shown};
 use crate::shared::Shared;
 use crate::state::State;
@@ -53,12 +53,12 @@ impl Copier {
     }
 
     /// The next round toward `shown`, and whether the follower then has every file too. While it `is_level`, it has been sent
-    /// each group before the next was written. `removed` gives the last batch that has been removed by the time of the call.
+    /// each group before the next was written. `catalog` says what the log should hold.
     pub fn round(
         &mut self,
         shown: &Shown,
         is_level: bool,
-        removed: impl Fn() -> Option<Place>,
+        catalog: &Mutex<Catalog>,
     ) -> io::Result<(Round, bool)> {
         let is_same_layout = self.sent.as_ref().is_some_and(|(_, layout)| *layout == shown.layout);
         if !is_same_layout
@@ -72,8 +72,9 @@ impl Copier {
         let segments = if is_level && is_same_layout {
             Vec::from_iter(shown.tail.map(|(first, bytes)| Segment { bytes, ..Segment::new(&dir, first) }))
         } else {
-            let segments = Segment::list(&dir)?;
-            round.cuts = self.cuts(&segments, !is_same_layout, removed().unwrap_or_default().position)?;
+            let (mut segments, catalog) = (Segment::list(&dir)?, lock(catalog).clone());
+            segments.retain(|it| it.first.position > catalog.removed.unwrap_or_default().position);
+            round.cuts = self.cuts(&segments, &catalog, !is_same_layout)?;
             segments
         };
         let is_complete = self.append(&mut round, &segments)?;
@@ -90,21 +91,26 @@ impl Copier {
         self.files.note_done(receipt.file_steps);
     }
 
-    /// What the follower has and this log has not, but for what has grown old.
+    /// What the follower has and this log has not, but for what has grown old, and for what damage has taken from it.
     fn cuts(
         &mut self,
         segments: &[Segment],
+        catalog: &Catalog,
         compares_heads: bool,
-        removed: u64,
     ) -> io::Result<Vec<(Place, u64)>> {
-        let own: HashMap<_, _> = segments.iter().map(|segment| (segment.first, segment)).collect();
-        let mut cuts = Vec::new();
+        let mut own = HashMap::new();
+        for segment in segments.iter().chain(&catalog.segments) {
+            let known = own.entry(segment.first).or_insert(segment);
+            *known = std::cmp::max_by_key(*known, segment, |it| it.bytes);
+        }
+        let (removed, mut cuts) = (catalog.removed.unwrap_or_default().position, Vec::new());
         for held in self.held.values_mut().filter(|held| held.first.position > removed) {
             let bytes = match own.get(&held.first) {
-                Some(segment) if compares_heads => match unless_removed(directory::head(segment))? {
-                    Some(head) if head != held.head => 0,
-                    _ => segment.bytes,
-                },
+                Some(segment)
+                    if compares_heads && unless_removed(is_another(segment, held))? == Some(true) =>
+                {
+                    0
+                }
                 segment => segment.map_or(0, |segment| segment.bytes),
             };
             if bytes < held.bytes {
@@ -153,6 +159,13 @@ impl Copier {
     }
 }
 
+/// Whether the follower's segment of that name is no copy of this one. A header that is damaged shows nothing.
+fn is_another(segment: &Segment, held: &Held) -> io::Result<bool> {
+    let mut bytes = Vec::new();
+    Ok(directory::head(segment)? != held.head
+        && segment.read(&mut bytes).map(|_| frame::take(&mut &bytes[..]))?.is_some())
+}
+
 /// The writer may remove or trim a segment at any time. The next round then finds the log as it is.
 fn unless_removed<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     match read {
@@ -174,10 +187,14 @@ pub fn run(
     let mut copier = Copier::new(data, holdings);
     let (mut version, mut pause, mut is_held, mut promised) = (0, Duration::ZERO, false, Tick(0));
     let removed = || mirror.shown_after(0, Duration::ZERO).state.removed;
+    let mut stuck = None;
     loop {
         let (shown, is_level) = (mirror.shown_after(version, pause), on_level.is_none());
         let (mut round, is_settled) =
-            copier.round(&shown, is_level, removed).context("cannot read the log")?;
+            copier.round(&shown, is_level, &shared.catalog).context("cannot read the log")?;
+        // The end of the log cannot be read back. If that lasts, the disk counts as hung, and the partner takes over.
+        let is_stuck = is_level && round.end.is_none() && round.appends.is_empty();
+        stuck = is_stuck.then(|| stuck.take().unwrap_or_else(|| mirror.time_write()));
         let (is_complete, now) = (round.end.is_some(), lock(&shared.core).now());
         if let Some(end) = &mut round.end {
             end.unix_ms = now.unix_ms;

@@ -134,7 +134,11 @@ impl Receiver {
             }
             FileStep::Finish(name) => {
                 open()?.0.sync_all()?;
-                if COPIED.contains(&name.as_str()) {
+                if name == checkpoint::FILE && !checkpoint::is_intact(&draft)? {
+                    tracing::error!(
+                        "the active member's checkpoint is damaged, so this member keeps its own"
+                    );
+                } else if COPIED.contains(&name.as_str()) {
                     fs::rename(&draft, self.data.join(name))?;
                     files::sync_parent(&draft)?;
                 }

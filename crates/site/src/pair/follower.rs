@@ -31,7 +31,7 @@ pub struct Progress {
     pub sealed: Option<(LogId, Tick)>,
     /// The state that it last saved.
     pub state: Arc<State>,
-    /// How often it has cut its log.
+    /// How often its log has been cut or mended.
     pub cuts: u64,
 }
 

@@ -52,7 +52,7 @@ pub struct Own {
 }
 
 pub struct Front {
-    site: Arc<Setting>,
+    pub site: Arc<Setting>,
     pub route: watch::Sender<Route>,
     pub partner: Arc<Partner>,
     pub standby: Arc<StandbyApi>,

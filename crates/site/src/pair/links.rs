@@ -8,14 +8,14 @@ use prometheus_client::registry::Registry;
 use safezone_net::link::{Channel, Dialer, Hello, Incoming, LinkError, Listener, Role, Traffic};
 use safezone_protocol::pair::{Ask, Beat, MemberId, ToMember};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
 use super::driver::{Event, Events};
-use super::forward;
 use super::front::Front;
 use super::message::Message;
+use super::{forward, mending};
 use crate::engine::Setting;
 
 const REDIAL_PARTNER: Duration = Duration::from_millis(20);
@@ -24,8 +24,10 @@ const REDIAL_COORDINATOR_MS: std::ops::Range<u64> = 100..300;
 /// What a message may hold beside a request's body. The largest is an answer with the sums of every key.
 const SPARE_BYTES: usize = 128 << 20;
 const MAX_ANNOUNCEMENT_BYTES: usize = 1024;
+const MAX_WAITING_ASKS: usize = 8;
 
 pub type Outbox = mpsc::UnboundedSender<Message>;
+pub type Asks = mpsc::Sender<Ask>;
 pub type PartnerChannel = Channel<Message, Message>;
 
 /// Makes connections to the partner.
@@ -59,20 +61,17 @@ impl Connections {
         Ok(Self { site: site.clone(), hello, traffic, partner })
     }
 
-    /// Listens and dials from now on. What is put into the result is sent to every coordinator that is linked.
-    pub fn start(
-        self,
-        events: &Events,
-        front: &Arc<Front>,
-        parsers: Handle,
-    ) -> anyhow::Result<watch::Sender<Option<Ask>>> {
+    /// Listens and dials from now on. The result has an outbox for each coordinator, which drops what finds no link.
+    pub fn start(self, events: &Events, front: &Arc<Front>, parsers: Handle) -> anyhow::Result<Vec<Asks>> {
         let Self { site, hello, traffic, partner } = self;
         let address = site.args.pair.pair_listen.context("--member needs --pair-listen")?;
         let mut listener = Listener::bind(address, &site.security, &traffic)?;
-        let asks = watch::Sender::new(None);
+        let mut asks = Vec::new();
         for (nth, address) in site.args.coordinators.iter().enumerate() {
             let dialer = Dialer::new(&site.security, address, hello.clone(), &traffic);
-            site.runtime.spawn(keep_coordinator(nth, dialer, asks.subscribe(), events.clone()));
+            let (outbox, due) = mpsc::channel(MAX_WAITING_ASKS);
+            site.runtime.spawn(keep_coordinator(nth, dialer, due, events.clone()));
+            asks.push(outbox);
         }
         if hello.member == Some(MemberId::A) {
             site.runtime.spawn(keep_partner(partner.clone(), events.clone()));
@@ -110,6 +109,13 @@ async fn greet(incoming: Incoming, own: Hello, max_bytes: usize, events: Events,
             _ = events.send(Event::Connected(channel, Some(beat), oneshot::channel().0))
         }
         Ok(Message::Request(request)) => forward::serve(channel, request, &front).await,
+        Ok(Message::Hole(log, hole)) => {
+            let patch =
+                tokio::task::spawn_blocking(move || mending::patch(&front.site.args.data, log, &hole)).await;
+            let _ = channel.sender.send(&Message::Patch(patch.ok().and_then(Result::ok).flatten())).await;
+            // The other end closes the connection once it has read that.
+            let _ = channel.receiver.recv().await;
+        }
         _ => {}
     }
 }
@@ -134,20 +140,14 @@ async fn keep_partner(partner: Arc<Partner>, events: Events) {
     }
 }
 
-async fn keep_coordinator(
-    nth: usize,
-    dialer: Dialer,
-    mut asks: watch::Receiver<Option<Ask>>,
-    events: Events,
-) {
+async fn keep_coordinator(nth: usize, dialer: Dialer, mut asks: mpsc::Receiver<Ask>, events: Events) {
     loop {
         if let Ok(Channel { mut sender, mut receiver }) =
             dialer.open::<Ask, ToMember>(MAX_ANNOUNCEMENT_BYTES).await
         {
-            asks.mark_unchanged();
+            while asks.try_recv().is_ok() {}
             let sending = async {
-                while asks.changed().await.is_ok() {
-                    let Some(ask) = *asks.borrow_and_update() else { continue };
+                while let Some(ask) = asks.recv().await {
                     sender.send(&ask).await?;
                 }
                 Ok::<_, LinkError>(())

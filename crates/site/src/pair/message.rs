@@ -1,10 +1,11 @@
 //! What the members say to each other. Fields and variants are only ever appended.
 
 use bytes::Bytes;
-use safezone_protocol::Tick;
 use safezone_protocol::pair::Beat;
+use safezone_protocol::{LogId, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::mending::Hole;
 use crate::log::Place;
 
 /// A connection that begins with a beat is the pair's link. Any other carries one request at a time.
@@ -18,6 +19,17 @@ pub enum Message {
     Receipt(Receipt),
     Request(Request),
     Answer(Answer),
+    /// The sender's copy of this log lacks these batches.
+    Hole(LogId, Hole),
+    Patch(Option<Patch>),
+}
+
+/// The start of a segment, from its header through a batch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Patch {
+    pub first: Place,
+    pub last: u64,
+    pub bytes: Bytes,
 }
 
 /// A copy of a segment. One is a prefix of another if they have the same name and head.

@@ -2,7 +2,8 @@
 //!
 //! The active member runs an engine, as a lone site does, and its `feed` copies the data directory to the standby's `follower`.
 //! That copy is always one which a crash could have left, so taking over is an ordinary recovery. The standby's `head_start`
-//! has done most of that beforehand. Either member's `front` takes requests.
+//! has done most of that beforehand. Either member's `front` takes requests, and `mending` takes from the other's log what
+//! is damaged in its own.
 
 mod directory;
 mod driver;
@@ -13,6 +14,7 @@ mod forward;
 mod front;
 mod head_start;
 mod links;
+mod mending;
 mod message;
 mod service;
 mod standby_api;
@@ -34,6 +36,7 @@ pub use self::{
     feed::Copier,
     files::{COPIED, Receiver},
     follower::Follower,
+    mending::{apply, holes, patch},
     message::Receipt,
 };
 use crate::engine::Setting;
@@ -60,7 +63,7 @@ pub fn run(
     threads: usize,
     shutdown: &CancellationToken,
 ) -> anyhow::Result<()> {
-    let (saved, position) = directory::open(&site.args, member).with_context(|| site.args.cannot_open())?;
+    let opened = directory::open(&site.args, member).with_context(|| site.args.cannot_open())?;
     let (server, url) = site.bind(threads)?;
     let (events, inbox) = std::sync::mpsc::channel();
     let connections = links::Connections::new(site, member, &url)?;
@@ -68,13 +71,13 @@ pub fn run(
     // Forwarded batches are parsed here, so that they hold up no beat.
     let parsers = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let asks = connections.start(&events, &front, parsers.handle().clone())?;
-    tracing::info!(site = site.args.name, %member, url, position, "listening");
+    tracing::info!(site = site.args.name, %member, url, position = opened.position, "listening");
 
     let closed = CancellationToken::new();
     let serving = site.runtime.spawn(server.serve(front.router(), closed.clone()));
     let (signal, stop) = (shutdown.clone().cancelled_owned(), events.clone());
     site.runtime.spawn(signal.map(move |()| _ = stop.send(Event::Stop)));
-    let outcome = Driver::new(site.clone(), url, (saved, position), front, asks, events).run(&inbox);
+    let outcome = Driver::new(site.clone(), url, opened, front, asks, events).run(&inbox);
     closed.cancel();
     site.runtime.block_on(serving)?;
     parsers.shutdown_background();

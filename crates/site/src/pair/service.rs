@@ -16,6 +16,7 @@ use super::directory;
 use super::driver::{Event, Events};
 use super::front::Own;
 use super::head_start::HeadStart;
+use super::mending::Mender;
 use crate::engine::Setting;
 use crate::lock;
 use crate::mirror::Mirror;
@@ -35,6 +36,7 @@ pub struct Start {
     pub registry: Registry,
     pub promised: Option<Tick>,
     pub head_start: Option<HeadStart>,
+    pub mender: Arc<Mender>,
 }
 
 pub struct Service {
@@ -56,7 +58,8 @@ impl Service {
         let own = (mirror.clone(), opened.clone(), requests.clone(), finishing.clone());
         let serve = move |events: &Events| {
             let (mirror, opened, requests, finishing) = own;
-            let Start { set, url, registry, promised, head_start } = start;
+            let Start { set, url, registry, promised, head_start, mender } = start;
+            site.runtime.block_on(mender.prepare());
             let pairing =
                 Pairing { mirror: mirror.clone(), head_start: head_start.and_then(HeadStart::take) };
             directory::prepare_to_serve(&site.args.data, set, promised)

@@ -64,6 +64,12 @@ impl StandbyApi {
         ))
     }
 
+    /// Whether both members have all of the log.
+    pub fn is_level(&self) -> bool {
+        let (own, partner) = *lock(&self.words);
+        own.into_iter().chain(partner).any(|word| word.role == Role::Active(Feed::Level))
+    }
+
     fn is_standing_by(&self) -> bool {
         let (Some(own), Some(partner)) = *lock(&self.words) else { return false };
         own.saved.is_in_sync() && !own.is_leaving && partner.role == Role::Active(Feed::Level)
@@ -86,6 +92,10 @@ impl StandbyApi {
                 "has neither a partner that is in sync nor a leader to let it go on alone"
             }
             _ if own.saved.set.is_none() => "has an empty disk, and waits for its partner",
+            _ if own.saved.former.is_some() => {
+                "has a directory that is a copy or is damaged, and waits for its partner. If that has no better one, run \
+                 `safezone sites accept-loss`"
+            }
             _ => {
                 "may lack acknowledged batches, and waits for its partner. If that is lost for good, run \
                  `safezone sites accept-loss`"

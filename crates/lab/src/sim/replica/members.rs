@@ -31,8 +31,8 @@ impl Process {
     }
 
     /// Sends what is new in its copy of the store, and the leader's calls.
-    pub(super) fn tell_members(&mut self, outside: &mut Outside) {
-        let (called, stored) = (Vec::from_iter(self.machine.take_calls()), &self.copy.stored);
+    pub(super) fn tell_members(&mut self, outside: &mut Outside, now: MachineTime) {
+        let (called, stored) = (Vec::from_iter(self.machine.take_calls(now)), &self.copy.stored);
         self.members.retain(|socket, (site, announced)| {
             if stored.fleet.sites.get(site.index()).is_none_or(|entry| entry.retired) {
                 outside.network.close(&mut outside.agenda, *socket);

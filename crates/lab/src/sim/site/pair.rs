@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use safezone_protocol::Epoch;
 use safezone_protocol::pair::{
-    self, Announcement, Feed, Health, Member, MemberId, Output, Role, Saved, ToMember, Watchdog,
+    self, Announcement, Ask, Feed, Health, Member, MemberId, Output, Role, Saved, ToMember, Watchdog,
 };
+use safezone_protocol::{Epoch, LogId};
 use safezone_simnet::{Node, Segment, Socket};
 
 use super::copying::{Parcel, Round, Service};
@@ -81,7 +81,14 @@ impl Pair {
     pub(super) fn swap_disk(&mut self, outside: &mut Outside, disk: Disk) {
         match disk {
             Disk::Intact => {}
-            Disk::Old(age_ms) => self.saved.retain(|(ms, _)| *ms <= outside.agenda.now_ms - age_ms),
+            Disk::Old(age_ms) => {
+                self.saved.retain(|(ms, _)| *ms <= outside.agenda.now_ms - age_ms);
+                // Half of them are snapshots, which a member cannot tell from its own disk.
+                if age_ms % 2 == 1 {
+                    self.saved
+                        .push((outside.agenda.now_ms, self.saved().disowned(outside.agenda.rng.random())));
+                }
+            }
             Disk::Empty => {
                 let disk = pair::Disk { id: outside.agenda.rng.random(), ..self.saved().disk };
                 self.saved = vec![(0, Saved::new(disk, false))];
@@ -154,7 +161,7 @@ impl SiteHost {
             (Segment::Data(_), _) => match Parcel::take(outside, socket) {
                 Parcel::Beat(beat) => {
                     driver.watchdog.handle_heard(now_ms);
-                    driver.watchdog.handle_beat(now_ms, beat, &mut driver.member);
+                    driver.watchdog.handle_beat(beat, &mut driver.member);
                 }
                 parcel => self.handle_parcel(outside, parcel),
             },
@@ -218,6 +225,11 @@ impl SiteHost {
                     driver.service.iter_mut().for_each(|service| service.is_awaited = awaits);
                 }
                 Output::Serve(set) => {
+                    if set.lost_through > self.log.lost_through {
+                        (self.log.id, self.log.lost_through) =
+                            (LogId(outside.agenda.rng.random()), set.lost_through);
+                        outside.note_doubted_pair(self.site);
+                    }
                     driver.service = Some(Service::new(set.tenure, is_awaited, &self.log));
                     self.start_site(outside);
                 }
@@ -277,7 +289,9 @@ impl Driver {
         *channel = match segment {
             Segment::Hello | Segment::Welcome => return,
             Segment::Data(bytes) => match postcard::from_bytes(&bytes).expect("a coordinator wrote it") {
-                ToMember::Call => return self.watchdog.handle_call(now_ms),
+                ToMember::Call => {
+                    return send_ask(outside, socket, self.watchdog.handle_call(now_ms, &self.member));
+                }
                 ToMember::Announce(news) => Channel::Open(socket, Some(news)),
             },
             end => Channel::DownUntil(now_ms + outside.agenda.rng.random_range(end.redial_ms())),
@@ -301,10 +315,7 @@ impl Driver {
             self.send(outside, Parcel::Beat(beat));
         }
         if let Some(ask) = self.watchdog.poll_ask(now_ms, &self.member) {
-            let bytes = postcard::to_allocvec(&ask).expect("a vector has room");
-            for (socket, _) in self.announcements() {
-                outside.network.send(&mut outside.agenda, socket, Segment::Data(bytes.clone()));
-            }
+            self.announcements().for_each(|(socket, _)| send_ask(outside, socket, ask));
         }
     }
 
@@ -320,4 +331,9 @@ impl Driver {
         self.service.iter_mut().for_each(Service::end_feed);
         self.watchdog.handle_link_down(now_ms, &mut self.member);
     }
+}
+
+fn send_ask(outside: &mut Outside, socket: Socket, ask: Ask) {
+    let bytes = postcard::to_allocvec(&ask).expect("a vector has room");
+    outside.network.send(&mut outside.agenda, socket, Segment::Data(bytes));
 }

@@ -16,11 +16,12 @@ fn no_status_is_uncertain_or_late_whatever_befalls_one_member() {
     let (plan, crossing_ms, site) = pairs(1);
     let faults = [Target::Active(site), Target::Partner(site)].into_iter().flat_map(|member| {
         let ways = [Way::Both, Way::In, Way::Out].into_iter();
-        let cuts =
-            ways.flat_map(move |way| [Fault::Isolate(member, way), Fault::CutSites(member, vec![], way)]);
-        let disks = [Disk::Intact, Disk::Old(5000), Disk::Empty].into_iter();
+        let cuts = ways.flat_map(move |way| {
+            [Fault::Isolate(member, way), Fault::CutSites(member, vec![], way), Fault::CutPeers(member, way)]
+        });
+        let disks = [Disk::Intact, Disk::Old(5000), Disk::Old(5001), Disk::Empty].into_iter();
         let deaths = disks.flat_map(move |disk| [Fault::Kill(member, disk), Fault::PowerLoss(member, disk)]);
-        cuts.chain(deaths).chain([Fault::Pause(member), Fault::CutPeers(member, Way::Both)])
+        cuts.chain(deaths).chain([Fault::Pause(member)])
     });
     Vec::from_iter(faults).into_par_iter().for_each(|fault| {
         let plan = Plan { episodes: vec![episode(crossing_ms + 100, 6000, fault.clone())], ..plan.clone() };

@@ -1,9 +1,9 @@
 //! A site of two processes.
 
+mod disks;
 mod rig;
 
-use reqwest::StatusCode;
-use safezone_lab::cluster::{Node, Party, wait_until};
+use safezone_lab::cluster::{Party, wait_until};
 
 use self::rig::{COORDINATOR, MEMBERS, PATIENCE, Rig, spec};
 use crate::harness::safezone;
@@ -13,7 +13,7 @@ async fn either_member_may_be_killed_paused_stopped_or_lose_its_disk() {
     let mut rig = Rig::start(spec()).await;
     for nth in [0, 1] {
         let members = rig.whole().await;
-        let (victim, backup) = (members[nth], rig.back_up(members[nth]));
+        let (victim, backup) = (members[nth], rig.back_up(members[nth]).await);
         rig.whole().await;
         rig.put_back(victim, &backup);
         rig.cluster.restart(victim).await.unwrap();
@@ -43,9 +43,14 @@ async fn either_member_may_be_killed_paused_stopped_or_lose_its_disk() {
 #[tokio::test]
 async fn a_cut_between_the_members_or_behind_the_active_one_hides_no_crossing() {
     let mut rig = Rig::start(spec()).await;
-    let [active, _] = rig.whole().await;
+    rig.whole().await;
     rig.cluster.network().partition(|from, to| matches!((from, to), (Party::Member(_), Party::Member(_))));
-    rig.down_to(active).await;
+    // Both ask for the lead, and either may get it.
+    rig.until("one is alone", "/v1/sites/site-0", |site| {
+        site["members"][0]["in_sync"] != site["members"][1]["in_sync"]
+    })
+    .await;
+    rig.flows().await;
     rig.cluster.network().heal();
 
     let [active, standby] = rig.whole().await;
@@ -69,15 +74,6 @@ async fn a_cut_between_the_members_or_behind_the_active_one_hides_no_crossing() 
     rig.assert_never_uncertain().await;
 }
 
-async fn refusal(rig: &Rig, member: Node) -> String {
-    let ask = async || {
-        let request = rig.cluster.http().post(format!("{}/v1/records", rig.cluster.url(member)));
-        let response = request.body("{}").send().await.ok()?;
-        (response.status() == StatusCode::SERVICE_UNAVAILABLE).then_some(response.text().await.ok()?)
-    };
-    wait_until("it refuses records", PATIENCE, ask).await.unwrap()
-}
-
 #[tokio::test]
 async fn without_coordinators_two_members_go_on_and_one_alone_does_not() {
     let mut rig = Rig::start(spec()).await;
@@ -86,12 +82,12 @@ async fn without_coordinators_two_members_go_on_and_one_alone_does_not() {
     rig.flows().await;
     MEMBERS.into_iter().for_each(|member| rig.cluster[member].kill());
     rig.cluster.restart(active).await.unwrap();
-    assert!(refusal(&rig, active).await.contains("neither a partner that is in sync nor a leader"));
+    rig.refuses(active, "neither a partner that is in sync nor a leader").await;
     rig.cluster.restart(standby).await.unwrap();
     rig.flows().await;
 
     rig.cluster[standby].kill();
-    refusal(&rig, active).await;
+    rig.refuses(active, "neither a partner that is in sync nor a leader").await;
     rig.cluster.restart(COORDINATOR).await.unwrap();
     rig.down_to(active).await;
     rig.kill_coordinators();
@@ -108,7 +104,7 @@ async fn a_member_that_is_behind_goes_on_only_once_its_loss_is_accepted() {
     rig.down_to(active).await;
     rig.cluster[active].kill();
     rig.cluster.restart(standby).await.unwrap();
-    assert!(refusal(&rig, standby).await.contains("safezone sites accept-loss"));
+    rig.refuses(standby, "safezone sites accept-loss").await;
     let site = rig.until("it is missing", "/v1/sites/site-0", |site| site["present"] == false).await;
 
     safezone(&["sites", "accept-loss", "site-0", "--url", rig.cluster.url(COORDINATOR)]);

@@ -1,10 +1,12 @@
 //! One pair under steady input, and an exact count of what it has acknowledged.
 
 use std::collections::BTreeSet;
+use std::fs::{self, DirEntry};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use reqwest::StatusCode;
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 use safezone_site::Answer;
 use safezone_site::audit::{Question, Testimony};
@@ -77,7 +79,9 @@ impl Rig {
                 }
             });
         }
-        rig.epoch = rig.status("total", "SAFE").await["epoch"].as_u64().unwrap();
+        for rule in ["total", "bad"] {
+            rig.epoch = rig.epoch.max(rig.status(rule, "SAFE").await["epoch"].as_u64().unwrap());
+        }
         rig
     }
 
@@ -90,9 +94,10 @@ impl Rig {
 
     /// Waits until both are in sync and input flows, and gives the active member and the standby.
     pub async fn whole(&self) -> [Node; 2] {
-        let members = self.cluster.in_sync(0).await.unwrap();
+        self.cluster.in_sync(0).await.unwrap();
         self.flows().await;
-        members
+        // Input may have flowed only because a standby whose disk stalled was dropped.
+        self.cluster.in_sync(0).await.unwrap()
     }
 
     /// Waits until this member is alone in the set, and input flows.
@@ -155,11 +160,45 @@ impl Rig {
         wait_until("that tick is sealed", PATIENCE, ask).await.unwrap()
     }
 
+    /// Pauses a node if it runs, and waits until each of its threads has stopped.
+    async fn freeze(&self, node: Node) {
+        self.cluster[node].pause();
+        let threads = format!("/proc/{}/task", self.cluster[node].entry.pid);
+        let runs = |thread: DirEntry| {
+            fs::read_to_string(thread.path().join("stat")).is_ok_and(|it| !it.contains(") T "))
+        };
+        let is_frozen =
+            async || (!fs::read_dir(&threads).into_iter().flatten().flatten().any(runs)).then_some(());
+        wait_until("it has stopped", PATIENCE, is_frozen).await.unwrap();
+    }
+
+    /// Kills both members while they are in sync, before either can go on alone. Gives the active one and the standby.
+    pub async fn kill_both(&mut self) -> [Node; 2] {
+        let members = self.whole().await;
+        self.kill_coordinators();
+        members.into_iter().for_each(|member| self.cluster[member].kill());
+        self.cluster.restart(COORDINATOR).await.unwrap();
+        members
+    }
+
+    /// Waits until a member is not ready, and refuses records with these words.
+    pub async fn refuses(&self, member: Node, words: &str) {
+        let (http, url) = (self.cluster.http(), self.cluster.url(member));
+        let ask = async || {
+            // A member that is ready might log the batch, and then withhold its answer.
+            (!http.get(format!("{url}/readyz")).send().await.ok()?.status().is_success()).then_some(())?;
+            let response = http.post(format!("{url}/v1/records")).body("{}").send().await.ok()?;
+            assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
+            response.text().await.ok()?.find(words)
+        };
+        wait_until(&format!("it refuses records with {words:?}"), PATIENCE, ask).await.unwrap();
+    }
+
     /// Copies a node's data directory, as a backup would.
-    pub fn back_up(&mut self, node: Node) -> std::path::PathBuf {
+    pub async fn back_up(&self, node: Node) -> std::path::PathBuf {
         let (data, copy) =
             (&self.cluster[node].entry.data, self.cluster[node].entry.data.with_extension("backup"));
-        self.cluster[node].pause();
+        self.freeze(node).await;
         assert!(std::process::Command::new("cp").arg("-a").args([data, &copy]).status().unwrap().success());
         self.cluster[node].resume();
         copy
@@ -168,7 +207,7 @@ impl Rig {
     /// Kills a node, and puts a backup in the place of its data directory.
     pub fn put_back(&mut self, node: Node, backup: &std::path::Path) {
         self.cluster.wipe(node).unwrap();
-        std::fs::rename(backup, &self.cluster[node].entry.data).unwrap();
+        fs::rename(backup, &self.cluster[node].entry.data).unwrap();
     }
 
     pub fn kill_coordinators(&mut self) {

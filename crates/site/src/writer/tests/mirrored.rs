@@ -12,7 +12,7 @@ use safezone_protocol::pair::{Disk, InSyncSet, MemberId};
 use super::*;
 use crate::log::{FAILURES, Log};
 use crate::mirror::Mirror;
-use crate::pair::{COPIED, Copier, Follower, Receipt, Receiver, prepare_to_serve};
+use crate::pair::{COPIED, Copier, Follower, Receipt, Receiver, apply, holes, patch, prepare_to_serve};
 use crate::recovery::Recovery;
 use crate::writer::{LOG_DIR, Pairing};
 
@@ -65,7 +65,7 @@ impl Standby {
     fn round(&mut self, site: &Site) -> (bool, Option<Tick>) {
         let shown = self.mirror.shown_after(0, Duration::ZERO);
         let (mut round, is_settled) =
-            self.copier.round(&shown, self.is_level, || shown.state.removed).unwrap();
+            self.copier.round(&shown, self.is_level, &site.writer.shared.catalog).unwrap();
         let now = lock(&site.writer.shared.core).now();
         round.end.iter_mut().for_each(|end| end.unix_ms = now.unix_ms);
         let lost_through = self.follower.take(&round, now.steady_ms).unwrap();
@@ -192,6 +192,67 @@ fn two_segments_with_one_name_and_length_are_not_taken_for_copies() {
     let mut standby = Standby::of(&mut active, other.dir.clone());
     standby.catch_up(&active);
     assert_eq!(standby.take_over(&active, MEAN_OF_X).window(), (vec![1, 1], None));
+}
+
+/// Three segments of three batches each, at a site and at its standby.
+fn three_segments() -> (Site, Standby) {
+    let mut site = Site::new(MEAN_OF_X);
+    let mut standby = Standby::of(&mut site, new_dir());
+    for x in 0..9 {
+        site.pass(if x % 3 == 0 { 61_000 } else { 100 });
+        site.take_x(x);
+    }
+    site.writer.save_position().unwrap();
+    site.save_checkpoint();
+    standby.catch_up(&site);
+    assert_eq!(site.segments().len(), 3);
+    (site, standby)
+}
+
+/// Each way to damage a file: one byte changed, its end cut off, or all of it removed.
+fn damages(good: &[u8]) -> impl Iterator<Item = Option<Vec<u8>>> {
+    let flipped = |at: usize| [&good[..at], &[!good[at]], &good[at + 1..]].concat();
+    let places = (0..good.len()).step_by(13);
+    places.flat_map(move |at| [Some(flipped(at)), Some(good[..at].to_vec())]).chain([None])
+}
+
+fn put(path: &Path, content: Option<Vec<u8>>) {
+    content.map_or_else(|| std::fs::remove_file(path), |bytes| std::fs::write(path, bytes)).unwrap();
+}
+
+#[test]
+fn any_damage_in_the_active_log_spares_the_standbys_copy_and_is_mended_from_it() {
+    let (mut site, mut standby) = three_segments();
+    let (data, copy, log) = (site.dir.clone(), standby.dir.clone(), site.writer.state.get().log);
+    // The last group of a log is not given out.
+    site.pass(61_000);
+    site.take_x(9);
+    standby.catch_up(&site);
+    for segment in &site.segments()[..3] {
+        let good = std::fs::read(segment).unwrap();
+        for damaged in damages(&good) {
+            put(segment, damaged);
+            standby.mirror.show_log(10);
+            assert_eq!(standby.catch_up(&site), None);
+            let [hole] = &holes(data.path(), drop).unwrap()[..] else { panic!("one hole was to be found") };
+            assert!(patch(copy.path(), safezone_protocol::LogId(7), hole).unwrap().is_none());
+            apply(data.path(), &patch(copy.path(), log, hole).unwrap().unwrap()).unwrap();
+            assert_eq!(std::fs::read(segment).unwrap(), good);
+        }
+    }
+    assert!(patch(copy.path(), log, &(10..=10)).unwrap().is_none());
+    assert_eq!(standby.take_over(&site, MEAN_OF_X).window(), (vec![10, 45], None));
+}
+
+#[test]
+fn a_damaged_checkpoint_does_not_replace_the_standbys() {
+    let (site, mut standby) = three_segments();
+    let [own, copy] = [&site.dir, &standby.dir].map(|dir| dir.path().join(crate::checkpoint::FILE));
+    let good = std::fs::read(&own).unwrap();
+    put(&own, damages(&good).next().unwrap());
+    standby.mirror.show_log(9);
+    standby.catch_up(&site);
+    assert_eq!(std::fs::read(copy).unwrap(), good);
 }
 
 #[test]

@@ -1,0 +1,115 @@
+//! A pair whose disks are copied, damaged or lost, and whose store is restored.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use safezone_lab::cluster::{Node, wait_until};
+
+use super::rig::{COORDINATOR, MEMBERS, PATIENCE, Rig, spec};
+use crate::harness::safezone;
+
+#[tokio::test]
+async fn while_its_partner_is_down_a_member_goes_on_from_its_own_disk_and_not_from_a_copy() {
+    let mut rig = Rig::start(spec()).await;
+    let [victim, partner] = rig.whole().await;
+    let backup = rig.back_up(victim).await;
+    rig.kill_both().await;
+    rig.put_back(victim, &backup);
+    rig.cluster.restart(victim).await.unwrap();
+    rig.refuses(victim, "is a copy").await;
+    rig.cluster.restart(partner).await.unwrap();
+
+    let [active, standby] = rig.kill_both().await;
+    rig.cluster.restart(standby).await.unwrap();
+    rig.down_to(standby).await;
+    rig.cluster.restart(active).await.unwrap();
+
+    // A pair that is moved has nothing better than its copies.
+    for member in rig.kill_both().await {
+        let copy = rig.back_up(member).await;
+        rig.put_back(member, &copy);
+        rig.cluster.restart(member).await.unwrap();
+    }
+    rig.whole().await;
+    rig.assert_counted_once_at(&MEMBERS).await;
+}
+
+fn first_segment(rig: &Rig, member: Node) -> PathBuf {
+    let segments = rig.cluster[member].entry.data.join("log").read_dir().unwrap();
+    segments.map(|entry| entry.unwrap().path()).min().unwrap()
+}
+
+/// Overwrites its header and its first batches, and gives what was there.
+fn damage(segment: &Path) -> Vec<u8> {
+    let good = fs::read(segment).unwrap()[..600].to_vec();
+    fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0x55; 600], 0).unwrap();
+    good
+}
+
+#[tokio::test]
+async fn damage_in_either_log_is_mended_from_the_other() {
+    let mut rig = Rig::start(spec()).await;
+    for member in rig.whole().await {
+        let segment = first_segment(&rig, member);
+        let good = damage(&segment);
+        let is_mended = async || fs::read(&segment).unwrap().starts_with(&good).then_some(());
+        wait_until("it is mended while it runs", PATIENCE, is_mended).await.unwrap();
+    }
+    let [active, standby] = rig.kill_both().await;
+    damage(&first_segment(&rig, active));
+    rig.cluster.restart(active).await.unwrap();
+    rig.refuses(active, "is damaged").await;
+    rig.cluster.restart(standby).await.unwrap();
+
+    // Only the mended copy is left.
+    rig.whole().await;
+    rig.cluster.wipe(standby).unwrap();
+    rig.down_to(active).await;
+    rig.assert_counted_once_at(&[active]).await;
+}
+
+#[tokio::test]
+async fn a_pair_goes_on_through_a_restore_and_reports_a_doubt_only_if_it_has_lost_a_disk_too() {
+    let mut rig = Rig::start(spec()).await;
+    let (store, backup) =
+        (rig.cluster[COORDINATOR].entry.data.join("store.redb"), rig.cluster.dir().join("backup"));
+    let [active, standby] = rig.whole().await;
+    rig.kill_coordinators();
+    fs::copy(&store, &backup).unwrap();
+    rig.cluster.restart(COORDINATOR).await.unwrap();
+    let fail_over = async |rig: &mut Rig, from: Node, to: Node| {
+        rig.cluster[from].kill();
+        rig.down_to(to).await;
+        rig.cluster.restart(from).await.unwrap();
+        rig.whole().await;
+    };
+    fail_over(&mut rig, active, standby).await;
+
+    // The store goes back to a set that has the other member active, on a disk that is no more.
+    rig.kill_coordinators();
+    fs::copy(&backup, &store).unwrap();
+    rig.cluster.restart(COORDINATOR).await.unwrap();
+    let place = usize::from(standby == MEMBERS[1]);
+    rig.until("the store has the members' set", "/v1/sites/site-0", |site| {
+        site["members"][place]["active"] == true
+    })
+    .await;
+    fail_over(&mut rig, standby, active).await;
+    let site = rig.until("it is present", "/v1/sites/site-0", |site| site["present"] == true).await;
+    rig.status("total", "SAFE").await;
+
+    rig.kill_coordinators();
+    rig.cluster.wipe(standby).unwrap();
+    fs::copy(&backup, &store).unwrap();
+    rig.cluster.restart(COORDINATOR).await.unwrap();
+    rig.cluster.restart(standby).await.unwrap();
+    rig.until("its log has a new id", "/v1/sites/site-0", |now| {
+        now["present"] == true && now["log"] != site["log"]
+    })
+    .await;
+    rig.whole().await;
+    rig.until("the loss is reported", "/v1/rules/total", |it| it["reason_code"] == "lost_input").await;
+    safezone(&["sites", "accept-loss", "site-0", "--url", rig.cluster.url(COORDINATOR)]);
+    rig.status("total", "SAFE").await;
+}
