@@ -38,7 +38,7 @@ def complaints(side, words):
     return sum(1 for _, complaint in judge_options.each_group_and_partial_finding_is_paged(record, truth) if complaint)
 
 
-def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0):
+def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None):
     """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s until it is back."""
     errors = {"a": 40 if side == "FIRING" else 0, "b": their_errors}
     later = errors if errors_after is None else errors | {"b": errors_after}
@@ -56,7 +56,7 @@ def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how
         outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000, "up": back, "back": back, "how": how}] if 100_000 <= end and start <= back else [],
         may_be_in_maintenance=lambda *_: has_leave,
     )
-    alert = SimpleNamespace(name="errors", truth=truth, rule=options.Rule(), customer=None, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
+    alert = SimpleNamespace(name="errors", truth=truth, rule=rule or options.Rule(), customer=None, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
     alert.value = lambda *_: errors["a"] / 100
     alert.events = [{"status": {"missing_sites": ["b"], "excluded_sites": [], "cut_tick": tick, "changed_at_unix_ms": 100 * tick}} for tick in (1005, 1020)]
     return unseen.explain_the_page(alert, {"status": side, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held"}})
@@ -90,6 +90,11 @@ class Maintenance(unittest.TestCase):
     def test_only_a_failing_site_holds_a_page_whose_other_sites_recover_by_the_first_cut_without_it(self):
         cases = ((30, 1003), (30, 1008), (0, 1003))
         self.assertEqual([is_explained("SAFE", errors, a_fails_until=tick) for errors, tick in cases], [True, False, False])
+
+    def test_under_a_total_that_is_a_site_with_its_share_of_the_failure(self):
+        total = options.Rule("sum(status >= 500)", limit=70, min_records=0)
+        cases = ((40, 1003), (40, 1008), (30, 1003), (0, 1003))
+        self.assertEqual([is_explained("SAFE", errors, a_fails_until=tick, rule=total) for errors, tick in cases], [True, False, False, False])
 
     def test_a_page_beside_safe_is_held_within_a_lease_and_3_s(self):
         cases = (("open", 3900, True, 0, True), ("open", 4100, True, 0, False), ("held", 4100, True, 0, True), ("open", 4100, False, 0, True), ("open", 4100, True, 5, True))

@@ -4,7 +4,6 @@ A status leaves out a site on maintenance, and the records that a site missed wh
 """
 
 import dataclasses
-import itertools
 from collections.abc import Iterator
 from typing import Any
 
@@ -89,6 +88,10 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
     def suits_the_page(sums: list[Any]) -> bool:
         return bool(options.is_beyond(alert.rule, value_of(alert, sums), is_firing=is_open) == is_open)
 
+    def was_failing(word: list[Any], others: list[Any]) -> bool:
+        """No one site need reach the limit of a total. It fails if all would with as much, or if it takes the others across."""
+        return suits_the_page([len(alert.sites) * it for it in word]) or suits_the_page([a + b for a, b in zip(word, others)])
+
     def was_theirs(outage: Outage, unseen: set[str]) -> bool:
         """Rules 3 and 6: as the site left, the other sites were on the status's side, and the page was not.
 
@@ -97,8 +100,9 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
         """
         left = list(range(int(outage["began"]) // TICK_MS - 1, int(outage["down"]) // TICK_MS + 1))
         lately = range(left[0] - (PROMISE_MS // TICK_MS if is_open else 0), left[-1] + 1)
-        if is_open and any(suits_the_page(sums_of(alert, it, frozenset([outage["node"]]))) for it in lately):
-            left += itertools.islice(cuts_without(alert, outage), 1)
+        if is_open and (cut := next(cuts_without(alert, outage), None)):
+            words = (sums_of(alert, it, frozenset([outage["node"]])) for it in lately)
+            left += [cut] if any(was_failing(word, sums_of(alert, cut, alert.sites - unseen)) for word in words) else []
         return any(not suits_the_page(sums_of(alert, it, alert.sites - unseen)) for it in left) and any(suits_the_page(sums_of(alert, it, alert.sites)) for it in lately)
 
     for tick, lacking in absences(alert, status):
