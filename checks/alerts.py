@@ -80,9 +80,12 @@ class Alert:
 
     def is_certain_enough(self, status, start, end):
         """Whether it is SAFE or FIRING, or UNCERTAIN only for such a loss, or for a site whose records were mostly late."""
-        if status["status"] == "UNCERTAIN" and status["reason_code"] == "late_records":
-            return any(self.truth.was_mostly_late(site, start - self.truth.lease_ms, end) for site in self.sites)
-        return status["status"] != "UNCERTAIN" or status["reason_code"] == "lost_input" and bool(self.key_losses(start, end))
+        return status["status"] != "UNCERTAIN" or self.is_rightly_blind(status, start, end) or status["reason_code"] == "lost_input" and bool(self.key_losses(start, end))
+
+    def is_rightly_blind(self, status, start, end):
+        """Such a status stands in for SAFE, and may do so for a lease and 3 s after the records were late."""
+        is_blind = status["status"] == "UNCERTAIN" and status["reason_code"] == "late_records"
+        return is_blind and any(self.truth.was_mostly_late(site, start - self.truth.lease_ms, end) for site in self.sites)
 
     def deadline_ms(self, fires):
         return options.deadline_ms(self.rule, self.truth.lease_ms, fires)
@@ -123,7 +126,7 @@ class Alert:
         for each in self.statuses_before(epoch):
             if each["status"] == "FIRING" or partial_is_across(each):
                 return True
-            if each["status"] == "SAFE" or each.get("partial") and each.get("incident") and not open_incident(each):
+            if each["status"] == "SAFE" or (each.get("partial") or each["reason_code"] == "late_records") and each.get("incident") and not open_incident(each):
                 break
         return False
 

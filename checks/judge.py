@@ -35,6 +35,8 @@ def is_due(truth, due, status, start, end):
     """While the store lacks an edit, `store_behind` is owed in place of SAFE. FIRING is owed as ever, since no edit touches these rules."""
     if due == "SAFE" and is_behind(status):
         return truth.may_lack_an_edit(start, end)
+    if due == "SAFE" and status["reason_code"] == "late_records":
+        return truth.alert_of(status).is_rightly_blind(status, start, end)
     return status["status"] == due and not (due == "SAFE" and truth.lacks_an_edit(start, end))
 
 

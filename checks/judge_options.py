@@ -15,6 +15,11 @@ SITE_MISSING_AFTER_MS = 5000
 
 
 def shows(alert, fires, start, end):
+    is_shown = shows_in_sight(alert, fires, start, end)
+    return lambda status: is_shown(status) or not fires and alert.is_rightly_blind(status, end - PROMISE_MS, end)
+
+
+def shows_in_sight(alert, fires, start, end):
     """A key is mentioned only while it is across, so its last word may be an UNCERTAIN that is not."""
     if alert.key_losses(start, end):
         def is_back(status):
@@ -276,7 +281,7 @@ def incidents_follow_the_findings(record, truth):
             elif open_incident(status):
                 holds = before["status"]["incident"]["phase"] == "held"
             else:
-                holds = status["status"] == "SAFE" or bool(status.get("partial"))
+                holds = status["status"] == "SAFE" or bool(status.get("partial")) or alert.is_rightly_blind(status, event["at"] - PROMISE_MS, event["at"])
             if before is not event and not truth.lost_store(before["at"] - PROMISE_MS, event["at"]):
                 yield verdict(event["at"], holds, f"an incident {'opened' if fires else 'ended'} at {status}")
 

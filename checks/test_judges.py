@@ -9,6 +9,8 @@ import judge
 import judge_options
 import options
 import unseen
+from record import Record
+from truth import Truth
 
 FIRST, NEXT = {"incident": "1"}, {"incident": "3"}
 
@@ -112,6 +114,37 @@ class Maintenance(unittest.TestCase):
             alert = SimpleNamespace(rule=rule, value=lambda tick, value=value: value if tick >= 900 else None)
             status = {"status": side, "cut_tick": 1000, "incident": {"started_at_unix_ms": 0}}
             self.assertEqual(unseen.first_tick_unsettled(alert, status, 30), first)
+
+
+class Stalls(unittest.TestCase):
+    def test_only_a_stall_beyond_the_timing_model_excuses_a_silence_and_only_near_it(self):
+        def is_caught(stall_at, stall_ms):
+            """No replica answers from 10 s to 14 s."""
+            record = Record()
+            record.add("setup", at=0, window_s=5, lease_s=3, sites=["a"], regions={}, option_rules="", coordinators=3)
+            record.add("end", at=20_000)
+            record.add("stall", what="fsync", at=stall_at, ms=stall_ms)
+            for at in (*range(0, 10_001, 500), *range(14_000, 20_000, 500)):
+                record.add("poll", code=200, at=at)
+            return any(complaint for _, complaint in judge.some_replica_answers(record, Truth(record)))
+
+        self.assertEqual([is_caught(*it) for it in ((10_000, 1500), (10_000, 700), (7000, 1500), (14_500, 1500))], [False, True, True, True])
+
+
+class LateRecords(unittest.TestCase):
+    def test_they_excuse_uncertain_in_place_of_safe_only_for_a_lease_after_they_were_most_of_a_window(self):
+        def is_excused(next_tick, fires=False, start=10_000, reason="late_records"):
+            """A site is down from 1.5 s to 10 s. The batch that has waited is late, and the next is not."""
+            record = Record()
+            record.add("setup", at=0, window_s=5, lease_s=3, sites=["a"], regions={}, option_rules="fleet-bare")
+            record.add("end", at=20_000)
+            for nth, (tick, accepted, late) in enumerate(((15, 500, 0), (100, 0, 95), (next_tick, 100, 0))):
+                record.add("ack", site="a", at=100 * tick, answer={"tick": tick, "position": nth, "accepted": accepted, "late": late})
+            shows = judge_options.shows(Truth(record).alert("fleet-bare", ()), fires, start, start + 3000)
+            return bool(shows({"status": "UNCERTAIN", "reason_code": reason}))
+
+        cases = [is_excused(101), is_excused(100), is_excused(101, fires=True), is_excused(101, start=13_100), is_excused(101, reason="lost_input")]
+        self.assertEqual(cases, [True, False, False, False, False])
 
 
 class Incidents(unittest.TestCase):

@@ -13,6 +13,8 @@ from record import PROMISE_MS, TICK_MS
 
 SKEW_MS = 100
 STORM_PAGES = 20
+# The deadlines hold while the store answers within this: see "When an answer may be late" in the documents.
+LONGEST_STALL_MS = 700
 
 
 class Truth:
@@ -87,11 +89,13 @@ class Truth:
         return ack["answer"].get("dated_tick", ack["answer"]["tick"]) <= tick - self.window_ms // TICK_MS
 
     def was_mostly_late(self, site, start, end):
-        """Whether, at a late batch in this time, most of the last 10 s's records were late. After a long pause one batch can be."""
-        def surplus(at):
-            return sum(it["answer"].get("late", 0) - it["answer"]["accepted"] for it in self.acks[site] if 0 <= at - it["at"] < 10_000)
+        """Whether, at the tick of a late batch in this time, most of the window's or the last 10 s's records were late. After a long pause one batch can be."""
+        def surplus(tick, span_ms):
+            answers = (it["answer"] for it in self.acks[site] if 0 <= tick - it["answer"]["tick"] < span_ms // TICK_MS)
+            return sum(it.get("late", 0) - it["accepted"] for it in answers)
 
-        return any(surplus(ack["at"]) > 0 for ack in self.acks[site] if ack["answer"].get("late") and start <= ack["at"] <= end)
+        ticks = (ack["answer"]["tick"] for ack in self.acks[site] if ack["answer"].get("late") and start <= ack["at"] <= end)
+        return any(surplus(tick, span_ms) > 0 for tick in ticks for span_ms in (self.window_ms, 10_000))
 
     def sums(self, tick, sites):
         return self.oracle.sums(sites, tick, self.window_ms // TICK_MS)
@@ -103,7 +107,14 @@ class Truth:
         return statuses.pop() if len(statuses) == 1 else None
 
     def outages(self, role, start, end):
-        return [o for o in self.record["outage"] if o["role"] == role and o["began"] <= end and o["back"] >= start]
+        return [o for o in self.record["outage"] + self.stalls if o["role"] == role and o["began"] <= end and o["back"] >= start]
+
+    @cached_property
+    def stalls(self):
+        """While the disk or the cores that all share stall for longer than the promises assume, any node may be away, and none surely is."""
+        nodes = [("site", site) for site in sorted(self.sites)] + [("coordinator", f"coordinator-{nth}") for nth in range(self.record.setup["coordinators"])]
+        spans = [(it["at"], it["at"] + it["ms"] + TICK_MS) for it in self.record["stall"] if it["ms"] > LONGEST_STALL_MS]
+        return [dict(node=node, role=role, how="stall", disk="kept", began=at, down=at, up=at, back=end) for at, end in spans for role, node in nodes]
 
     def losses(self, start, end):
         """Outages whose lost records may be in the window."""

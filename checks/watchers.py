@@ -102,22 +102,28 @@ class Watchers:
                 return
             time.sleep(0.05)
 
+    @staticmethod
+    def history_at(node, newest):
+        connection, epochs = web.connect(node.url, 1.5), []
+        with contextlib.suppress(*web.NO_ANSWER):
+            connection.request("GET", "/v1/events", headers={"Last-Event-ID": "0"})
+            for _, status in events_of(connection.getresponse(), now_ms() + 10_000):
+                epochs.append(status["epoch"])
+                if status["epoch"] >= newest:
+                    break
+        return epochs
+
     def look_back(self):
-        """Asks each replica for the whole history, and for every cut once more."""
+        """Asks each replica for the whole history, and for every cut once more. One that cannot answer has 3 s to do so."""
         # A change that was made just before the end has yet to reach any client.
         time.sleep(PROMISE_MS / 1000)
         newest = max(list(self.epochs))
         for node in self.coordinators:
-            connection, epochs, asked = web.connect(node.url, 1.5), [], now_ms()
-            with contextlib.suppress(*web.NO_ANSWER):
-                connection.request("GET", "/v1/events", headers={"Last-Event-ID": "0"})
-                for _, status in events_of(connection.getresponse(), asked + 10_000):
-                    epochs.append(status["epoch"])
-                    if status["epoch"] >= newest:
-                        break
-            self.record.add("history", node=node.name, at=asked, epochs=epochs)
+            asked = now_ms()
+            self.record.add("history", node=node.name, at=asked, epochs=web.wait_for(lambda: self.history_at(node, newest), PROMISE_MS / 1000) or [])
         for first, node in zip(list(self.record["cut"]), itertools.cycle(self.coordinators)):
-            code, cut = web.get(node.url, f"/v1/cuts/{first['epoch']}")
+            ask = lambda: web.get(node.url, f"/v1/cuts/{first['epoch']}")
+            code, cut = web.wait_for(lambda: (reply := ask())[0] not in (0, 503) and reply, PROMISE_MS / 1000) or ask()
             self.record.add("cut_again", epoch=first["epoch"], at=now_ms(), code=code, cut=cut)
 
     def meter(self, what, work):
