@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Gives a judge small records that a trial makes too rarely. test.sh runs this."""
 
+import functools
 import unittest
 from collections import defaultdict
 from types import SimpleNamespace
@@ -40,7 +41,7 @@ def complaints(side, words):
     return sum(1 for _, complaint in judge_options.each_group_and_partial_finding_is_paged(record, truth) if complaint)
 
 
-def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None):
+def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None, first_cut=1005):
     """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s until it is back."""
     errors = {"a": 40 if side == "FIRING" else 0, "b": their_errors}
     later = errors if errors_after is None else errors | {"b": errors_after}
@@ -54,13 +55,13 @@ def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how
         ended=500_000,
         lease_ms=1000,
         window_ms=10_000,
-        requests=lambda sites, _: {tick: (100 * len(sites), sum(errors_of(it, tick) for it in sites)) for tick in range(900, 2400)},
+        requests=functools.cache(lambda sites, _: {tick: (100 * len(sites), sum(errors_of(it, tick) for it in sites)) for tick in range(900, 2400)}),
         outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000, "up": back, "back": back, "how": how}] if 100_000 <= end and start <= back else [],
         may_be_in_maintenance=lambda *_: has_leave,
     )
     alert = SimpleNamespace(name="errors", truth=truth, rule=rule or options.Rule(), customer=None, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
     alert.value = lambda *_: errors["a"] / 100
-    alert.events = [{"status": {"missing_sites": ["b"], "excluded_sites": [], "cut_tick": tick, "changed_at_unix_ms": 100 * tick}} for tick in (1005, 1020)]
+    alert.events = [{"status": {"missing_sites": ["b"], "excluded_sites": [], "cut_tick": tick, "changed_at_unix_ms": 100 * at}} for tick, at in ((first_cut, 1015), (1020, 1020))]
     return unseen.explain_the_page(alert, {"status": side, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held"}})
 
 
@@ -92,6 +93,10 @@ class Maintenance(unittest.TestCase):
     def test_only_a_failing_site_holds_a_page_whose_other_sites_recover_by_the_first_cut_without_it(self):
         cases = ((30, 1003), (30, 1008), (0, 1003))
         self.assertEqual([is_explained("SAFE", errors, a_fails_until=tick) for errors, tick in cases], [True, False, False])
+
+    def test_if_the_change_that_misses_a_site_names_a_cut_with_it_the_first_without_is_of_no_later_tick(self):
+        cases = ((30, 1012), (30, 1016), (0, 1012))
+        self.assertEqual([is_explained("SAFE", errors, a_fails_until=tick, first_cut=995) for errors, tick in cases], [True, False, False])
 
     def test_under_a_total_that_is_a_site_with_its_share_of_the_failure(self):
         total = options.Rule("sum(status >= 500)", limit=70, min_records=0)

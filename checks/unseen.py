@@ -46,11 +46,14 @@ def seen_again(truth: Any, outage: Outage) -> float:
     return float(max(outage["back"], first_batch))
 
 
-def cuts_without(alert: Any, outage: Outage) -> Iterator[int]:
+def first_cut_without(alert: Any, outage: Outage) -> range:
+    """The ticks that it may be of. The change that first lacks a site may still name a cut with it, and the next cut may be no news."""
     for status in (event["status"] for event in alert.events):
         is_lacking = outage["node"] in status["missing_sites"] + status["excluded_sites"]
         if is_lacking and status["cut_tick"] and outage["began"] <= status["changed_at_unix_ms"] <= outage["back"]:
-            yield status["cut_tick"]
+            cut, left = status["cut_tick"], int(outage["began"]) // TICK_MS
+            return range(cut, cut + 1) if cut >= left else range(left, status["changed_at_unix_ms"] // TICK_MS)
+    return range(0)
 
 
 def lacks(alert: Any, tick: int, until_ms: float) -> Iterator[tuple[Outage, bool, float]]:
@@ -100,9 +103,9 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
         """
         left = list(range(int(outage["began"]) // TICK_MS - 1, int(outage["down"]) // TICK_MS + 1))
         lately = range(left[0] - (PROMISE_MS // TICK_MS if is_open else 0), left[-1] + 1)
-        if is_open and (cut := next(cuts_without(alert, outage), None)):
-            words = (sums_of(alert, it, frozenset([outage["node"]])) for it in lately)
-            left += [cut] if any(was_failing(word, sums_of(alert, cut, alert.sites - unseen)) for word in words) else []
+        if is_open:
+            words = [sums_of(alert, it, frozenset([outage["node"]])) for it in lately]
+            left += [cut for cut in first_cut_without(alert, outage) if any(was_failing(word, sums_of(alert, cut, alert.sites - unseen)) for word in words)]
         return any(not suits_the_page(sums_of(alert, it, alert.sites - unseen)) for it in left) and any(suits_the_page(sums_of(alert, it, alert.sites)) for it in lately)
 
     for tick, lacking in absences(alert, status):
