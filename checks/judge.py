@@ -17,6 +17,8 @@ from verdicts import Delivery, answers_come, is_exact, webhook_epochs_rise
 
 # A leader finds out within 10 s that its store has gone backward, and then claims a new term.
 FINDS_OUT_MS = 10_000 + PROMISE_MS
+# Alertmanager is shown each page for so long, and the store knows that within a second more.
+SHOWN_MS = 2000
 
 
 def verdict(at, holds, complaint):
@@ -355,13 +357,30 @@ def left_open(words, deadline):
     return {incident: word["at"] for incident, word in last.items() if word["fires"]}
 
 
+def left_open_at_alertmanager(truth, words, deadline):
+    """A leader that takes over from one that had yet to show a page for 2 s shows it for 2 s itself, before it resolves it."""
+    def is_resolved_in_time(incident):
+        paged = next(word["at"] for word in words if word["labels"].get("incident") == incident)
+        losses = [it["began"] for it in truth.outages("coordinator", paged - PROMISE_MS, paged + SHOWN_MS + 1000) if it["began"] >= paged - PROMISE_MS]
+        return bool(losses) and incident not in left_open(words, max(losses) + PROMISE_MS + SHOWN_MS)
+
+    return {incident: at for incident, at in left_open(words, deadline).items() if not is_resolved_in_time(incident)}
+
+
 def pages_follow_incidents(record, truth, alert, pages, statuses):
-    """Each opening and each end has a page that names its change, and no page rests on a change that does not call for it."""
+    """Each opening and each end has a page that names its change, and no page rests on a change that does not call for it.
+
+    A page is worded as it is sent, so an incident's first may name a later finding that is across.
+    """
     said = [(page["page"]["alert"]["evidence"]["epoch"], word["labels"].get("incident"), word["fires"]) for page, word in zip(pages, webhook_words(pages))]
+    firsts = {incident: (page, epoch) for page, (epoch, incident, fires) in reversed(list(zip(pages, said))) if fires}
+    is_across = lambda status: status and (status["status"] == "FIRING" or partial_is_across(status))
+    reworded = {incident: page for incident, (page, epoch) in firsts.items() if is_across(statuses.get(epoch))}
     for before, event, incident, fires in owed_pages(alert.events):
         until = max([event["at"], *(r["ended"] for r in record["refusal"] if r["began"] <= event["at"])]) + FINDS_OUT_MS
         if until < truth.ended and not truth.lost_store(before["at"] - FINDS_OUT_MS, until):
-            yield verdict(event["at"], (event["status"]["epoch"], incident, fires) in said, f"no page for {event['status']}")
+            is_paged = (event["status"]["epoch"], incident, fires) in said or fires and incident in reworded and reworded[incident]["at"] <= until
+            yield verdict(event["at"], is_paged, f"no page for {event['status']}")
     for page, (epoch, incident, fires) in zip(pages, said):
         status = statuses.get(epoch)
         paged_at = min(it["at"] for it, (_, other, _) in zip(pages, said) if other == incident)
@@ -372,7 +391,7 @@ def pages_follow_incidents(record, truth, alert, pages, statuses):
             yield verdict(page["at"], holds, f"a forgotten page resolves at {latest}: {page['page']}")
         elif page["at"] < truth.ended and (status or not truth.lost_store(page["at"], page["at"] + PROMISE_MS)):
             holds = status and (open_incident(status) == incident) == fires
-            if holds and fires and incident != str(epoch):
+            if holds and fires and incident != str(epoch) and page is not reworded.get(incident):
                 # After an outage, an open alert is paged again at its next finding that is across.
                 at = status["changed_at_unix_ms"]
                 holds = truth.lost_store(0, at) or any(truth.outages(role, at - FINDS_OUT_MS, at) for role in ("coordinator", "etcd"))
@@ -399,7 +418,8 @@ def no_page_is_lost_or_made_up(record, truth):
 def alertmanager_is_told_within_3_s(record, truth):
     for rule in workload.RULES:
         for side, start, deadline in lasting_sides(truth, rule):
-            opened = left_open((turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] == rule), deadline)
+            words = [turn for turn in record["alertmanager_turn"] if turn["labels"]["alertname"] == rule]
+            opened = left_open(words, deadline) if side == "FIRING" else left_open_at_alertmanager(truth, words, deadline)
             yield verdict(start, bool(opened) == (side == "FIRING"), f"{rule} is {side}, but Alertmanager holds {opened}")
 
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 import options
 import unseen
 from alerts import group_of, open_incident, owed_pages, partial_is_across
-from judge import FINDS_OUT_MS, answered_polls, left_open, pages_follow_incidents, sightings, verdict, webhook_words
+from judge import FINDS_OUT_MS, answered_polls, left_open, left_open_at_alertmanager, pages_follow_incidents, sightings, verdict, webhook_words
 from record import PROMISE_MS, TICK_MS
 from truth import SKEW_MS
 from verdicts import longest_wait
@@ -243,10 +243,12 @@ def each_group_and_partial_finding_is_paged(record, truth):
                 continue
             lost_at = max((loss["back"] for loss in truth.store_losses(0, deadline)), default=0)
             for receiver in ["Alertmanager"] + ([] if truth.webhook_is_held_up(start, deadline) else ["the webhook"]):
-                opened, due = left_open(words[receiver, alert.name, alert.name, alert.group], deadline), open_incident(status)
+                own = words[receiver, alert.name, alert.name, alert.group]
+                opened, due = left_open(own, deadline), open_incident(status)
+                stale = opened if receiver == "the webhook" else left_open_at_alertmanager(truth, own, deadline)
                 # A page that the store has forgotten stays open at a webhook, and at Alertmanager until it is SAFE.
                 keeps_lost = receiver == "the webhook" or status["status"] != "SAFE"
-                others = [incident for incident, at in opened.items() if incident != due and not (keeps_lost and at < lost_at)]
+                others = [incident for incident, at in stale.items() if incident != due and not (keeps_lost and at < lost_at)]
                 is_owed = due and status["incident"]["phase"] != "unknown"
                 yield verdict(start, not others and (due in opened or not is_owed), f"{receiver} holds {opened} open for {alert}: {status}")
 

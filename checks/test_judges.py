@@ -16,7 +16,7 @@ from truth import Truth
 FIRST, NEXT = {"incident": "1"}, {"incident": "3"}
 
 
-def complaints(side, words):
+def complaints(side, words, lost_at=None):
     """A rule has been on this side since 10 s. Both receivers were told these words: when, with which labels, and whether it fires."""
     status = {"status": side, "epoch": 3, "changed_at_unix_ms": 10_000}
     status["incident"] = {"id": 3, "state": "open", "phase": "open"} if side == "FIRING" else None
@@ -32,6 +32,7 @@ def complaints(side, words):
         coordinators_can_work=lambda *span: True,
         webhook_is_held_up=lambda *span: False,
         store_losses=lambda *span: [],
+        outages=lambda _, start, end: [{"began": lost_at}] if lost_at and lost_at <= end else [],
     )
     record = defaultdict(list)
     for at, more, fires in words:
@@ -170,6 +171,27 @@ class Incidents(unittest.TestCase):
         self.assertEqual(complaints("SAFE", [(5000, FIRST, True), (10_090, FIRST, False)]), 0)
         self.assertEqual(complaints("SAFE", [(5000, FIRST, True), (10_090, NEXT, False)]), 2)
         self.assertEqual(complaints("SAFE", [(5000, NEXT, True), (10_090, FIRST, False)]), 2)
+
+
+class Receivers(unittest.TestCase):
+    def test_only_alertmanager_waits_for_a_new_leader_to_show_a_brief_page_for_2_s(self):
+        cases = ((8600, 13_400, 10_500, 1), (8600, 15_600, 10_500, 2), (7000, 13_400, 10_500, 2), (8600, 13_400, None, 2))
+        for paged, resolved, lost_at, count in cases:
+            self.assertEqual(complaints("SAFE", [(paged, FIRST, True), (resolved, FIRST, False)], lost_at), count)
+
+    def test_an_incidents_first_page_may_name_a_later_finding_that_is_across(self):
+        def count(pages, is_across=True):
+            """Each page has the epoch of its evidence, and its time."""
+            incident = {"id": 1, "state": "open"}
+            statuses = {1: {"status": "FIRING"}, 2: {"status": "UNCERTAIN", "partial": {"across": is_across}}}
+            statuses = {epoch: it | {"epoch": epoch, "incident": incident, "changed_at_unix_ms": 1000} for epoch, it in statuses.items()}
+            alert = SimpleNamespace(events=[{"at": 1000, "status": it} for it in statuses.values()])
+            truth = SimpleNamespace(ended=60_000, lost_store=lambda *_: False, outages=lambda *_: [])
+            pages = [{"at": at, "page": {"state": "firing", "alert": {"labels": FIRST, "evidence": {"epoch": epoch}}}} for epoch, at in pages]
+            return sum(1 for _, complaint in judge.pages_follow_incidents(defaultdict(list), truth, alert, pages, statuses) if complaint)
+
+        self.assertEqual([count([(1, 1100)]), count([(2, 1100)])], [0, 0])
+        self.assertEqual([count([]), count([(2, 15_000)]), count([(1, 1100), (2, 1200)]), count([(2, 1100)], is_across=False)], [1, 1, 1, 2])
 
 
 class HeldIncidents(unittest.TestCase):
