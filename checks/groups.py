@@ -18,7 +18,8 @@ import judge_groups
 import web
 from cluster import Cluster
 from network import Network
-from storm import Log, now_ms, receive, stream
+from record import Log, now_ms
+from storm import receive, stream
 
 SITES, REGIONS, MAX_KEY_BYTES = 6, ("eu", "us"), 256
 ERRORS = {"value": "mean(status >= 500)", "above": 0.25, "min_records": 1}

@@ -3,7 +3,6 @@
 import bisect
 import functools
 import itertools
-import json
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -11,6 +10,7 @@ from typing import Any
 
 from alerts import open_incident, owed_pages
 from oracle import Oracle
+from record import Record
 from verdicts import Delivery, Heard, Verdicts, answers_come, due_ticks, is_exact, longest_wait, owed_spans
 from verdicts import repeats_can_be_dropped, stream_epochs_rise, summary, webhook_epochs_rise
 
@@ -357,10 +357,7 @@ def verdicts(record, truth):
 
 
 def read(out):
-    record = defaultdict(list)
-    for path in out.glob("*.jsonl"):
-        for entry in map(json.loads, path.read_text().split("\n")[:-1]):
-            record[entry["kind"]].append(entry)
+    record = Record.of_logs(out).entries
     # A receiver that is 50,000 incidents behind gets a summary of those that are over, so the rest follow no change one by one.
     record["dropped"] = [path for path in out.glob("coordinator*.log") if "a receiver is far behind" in path.read_text()]
     for kind in "event", "page", "alertmanager_turn":

@@ -3,6 +3,7 @@
 import gc
 import gzip
 import json
+import threading
 import time
 from collections import defaultdict
 
@@ -44,3 +45,25 @@ class Record:
             for line in file:
                 record.add(**json.loads(line))
         return record
+
+    @classmethod
+    def of_logs(cls, folder):
+        """A process that is killed may leave its last line unfinished."""
+        record = cls()
+        for path in folder.glob("*.jsonl"):
+            for line in path.read_text().split("\n")[:-1]:
+                record.add(**json.loads(line))
+        return record
+
+
+class Log:
+    """Each process writes a file of its own, so that no client waits for another."""
+
+    def __init__(self, path):
+        self.file, self.lock = open(path, "w", buffering=1), threading.Lock()
+
+    def add(self, kind, **entry):
+        if page := entry.pop("page", None):
+            entry |= {"labels": page["alert"]["labels"], "fires": page["state"] == "firing", "epoch": page["epoch"], "id": page["id"]}
+        with self.lock:
+            self.file.write(json.dumps({"kind": kind, "at": now_ms(), **entry}) + "\n")

@@ -20,6 +20,7 @@ from judge_groups import order
 from network import Network
 from oracle import Oracle
 from receiver import Receiver
+from record import Log, Record, now_ms
 from verdicts import Heard, answers_come, is_exact, summary
 
 SITES, WAVE, STRAGGLERS = 12, 3000, 25
@@ -34,23 +35,6 @@ rule = [{ name = "errors", value = "mean(status >= 500)", by = ["customer"], abo
 COHORTS = {f"{wave}{site}": (site, WAVE // SITES) for wave in "ab" for site in range(SITES)}
 COHORTS |= {f"s{nth}": (nth % SITES, 1) for nth in range(STRAGGLERS)}
 NAMES = {cohort: [f"{cohort}-{random.Random(f'{cohort}/{nth}').randbytes(110).hex()}" for nth in range(size)] for cohort, (_, size) in COHORTS.items()}
-
-
-def now_ms():
-    return time.time() * 1000
-
-
-class Log:
-    """Each process writes a file of its own, so that no client waits for another."""
-
-    def __init__(self, path):
-        self.file, self.lock = open(path, "w", buffering=1), threading.Lock()
-
-    def add(self, kind, **entry):
-        if page := entry.pop("page", None):
-            entry |= {"labels": page["alert"]["labels"], "fires": page["state"] == "firing", "epoch": page["epoch"], "id": page["id"]}
-        with self.lock:
-            self.file.write(json.dumps({"kind": kind, "at": now_ms(), **entry}) + "\n")
 
 
 def receive(log, flags):
@@ -335,11 +319,7 @@ def is_late_across_a_kill(record, promise, complaints):
 
 
 def judge(out, expects_known_issue):
-    record = defaultdict(list)
-    for path in out.glob("*.jsonl"):
-        for entry in map(json.loads, path.read_text().split("\n")[:-1]):
-            record[entry["kind"]].append(entry)
-    truth, broken = Truth(record), 0
+    truth, broken = Truth(record := Record.of_logs(out)), 0
     print(f"{sum(ack['records'] for ack in record['ack']):,} records, {len(record['event']):,} events, {len(record['page']):,} pages")
 
     def explain(at: float) -> str:
