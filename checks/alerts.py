@@ -7,6 +7,7 @@ from functools import cached_property
 import options
 import workload
 from record import TICK_MS
+from unseen import sums_of, value_of
 from verdicts import Heard
 
 
@@ -132,7 +133,7 @@ class Alert:
 
     def may_be_explained(self, outage, start, end):
         """Whether, at some tick in that time, the value is not across with what the absent site had in the lease before it left."""
-        rest, own = (self.truth.requests(sites, self.customer) for sites in (self.sites - {outage["node"]}, frozenset([outage["node"]])))
-        last = {tuple(own.get(tick, (0, 0))) for tick in range(int(outage["began"] - self.truth.lease_ms) // TICK_MS, int(outage["down"]) // TICK_MS)}
-        now = {tuple(rest.get(tick, (0, 0))) for tick in range(int(start) // TICK_MS - 1, int(end) // TICK_MS)}
-        return any(not options.is_beyond(self.rule, self.rule.value_of(a[0] + b[0], a[1] + b[1])) for a in now for b in last)
+        own = frozenset([outage["node"]])
+        last = {tuple(sums_of(self, tick, own)) for tick in range(int(outage["began"] - self.truth.lease_ms) // TICK_MS, int(outage["down"]) // TICK_MS)}
+        now = {tuple(sums_of(self, tick, self.sites - own)) for tick in range(int(start) // TICK_MS - 1, int(end) // TICK_MS)}
+        return any(not options.is_beyond(self.rule, value_of(self, [a + b for a, b in zip(rest, word)])) for rest in now for word in last)

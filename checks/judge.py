@@ -60,13 +60,16 @@ def alerts_come_within_3_s(record, truth):
 
 def partial_findings_come_within_3_s(record, truth):
     for name, rule in workload.RULES.items():
-        for site, ticks in truth.stragglers():
-            rest = truth.sites - {site}
+        for outage, ticks in truth.stragglers():
+            alert, rest = truth.alert(name, ()), truth.sites - {site := outage["node"]}
             sides = [workload.status_of(rule, workload.value_of(rule, truth.sums(tick, rest))) for tick in range(ticks.start, ticks.stop + 31)]
             for nth, tick in enumerate(ticks):
                 start, end = (tick + 1) * TICK_MS, (tick + 1) * TICK_MS + PROMISE_MS
                 if set(sides[nth : nth + 31]) in ({"SAFE"}, {"FIRING"}) and truth.coordinators_can_work(start, end):
-                    wait_ms = truth.alert(name, ()).wait_ms(start, lambda status: (status.get("partial") or {}).get("across") == (sides[nth] == "FIRING"))
+                    wait_ms = alert.wait_ms(start, lambda status: (status.get("partial") or {}).get("across") == (sides[nth] == "FIRING"))
+                    if sides[nth] == "FIRING" and wait_ms > PROMISE_MS and alert.may_be_explained(outage, start, end):
+                        # Then there need be no finding, but one that is not across must go.
+                        wait_ms = alert.wait_ms(start, lambda status: status["status"] == "UNCERTAIN" and (partial_is_across(status) or not status.get("partial")))
                     yield verdict(start, wait_ms <= PROMISE_MS, f"{name} without {site} is {sides[nth]}, and that came after {wait_ms:.0f} ms")
 
 

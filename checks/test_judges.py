@@ -10,6 +10,7 @@ import judge
 import judge_options
 import options
 import unseen
+import workload
 from record import Record
 from truth import Truth
 
@@ -135,6 +136,23 @@ class Stalls(unittest.TestCase):
             return any(complaint for _, complaint in judge.some_replica_answers(record, Truth(record)))
 
         self.assertEqual([is_caught(*it) for it in ((10_000, 1500), (10_000, 700), (7000, 1500), (14_500, 1500))], [False, True, True, True])
+
+
+class PartialFindings(unittest.TestCase):
+    def test_one_that_is_across_may_be_withheld_only_while_the_missing_sites_last_sums_take_it_back(self):
+        def is_caught(their_records, partial):
+            """Site b goes at 5 s. From 9 s on, all of a's traffic is to one origin."""
+            record = Record()
+            record.add("setup", at=0, window_s=60, lease_s=3, sites=["a", "b"], regions={}, option_rules="", coordinators=1)
+            record.add("end", at=20_000)
+            record.add("outage", node="b", role="site", how="kill", disk="kept", began=5000, down=5000, up=15_000, back=15_000)
+            for nth, (site, tick, origins) in enumerate((("a", 1, [10] * 4), ("b", 1, [their_records] * 4), ("a", 90, [1000, 0, 0, 0]))):
+                record.add("body", sums=origins + [0] * (workload.SUMS - 4))
+                record.add("ack", site=site, body=nth, at=100 * tick, answer={"tick": tick, "position": nth})
+            record.add("event", at=9500, status={"rule": workload.STEERED, "epoch": 1, "status": "UNCERTAIN", "partial": partial})
+            return any(complaint for _, complaint in judge.partial_findings_come_within_3_s(record, Truth(record)))
+
+        self.assertEqual([is_caught(*it) for it in ((1000, None), (1000, {"across": False}), (1, None), (1, {"across": True}))], [False, True, True, False])
 
 
 class LateRecords(unittest.TestCase):

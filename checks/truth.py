@@ -171,13 +171,13 @@ class Truth:
         return self.may_be_in_maintenance(site, start, end) and not self.fleet_is_whole(start, end, {site})
 
     def stragglers(self):
-        """Each spell in which one site is surely missing: the site, and the ticks that begin 3 s with all others up."""
+        """Each spell in which one site is surely missing: its outage, and the ticks that begin 3 s with all others up."""
         for outage in self.outages("site", self.began, self.ended):
             start, end = outage["down"] + self.lease_ms + SKEW_MS, outage["up"] - PROMISE_MS
             if self.may_be_in_maintenance(outage["node"], start, end):
                 continue
             if self.outages("site", start, outage["up"]) == [outage] and not self.lost_input(start, outage["up"]):
-                yield outage["node"], range(int(start / TICK_MS), int(end / TICK_MS) - 1)
+                yield outage, range(int(start / TICK_MS), int(end / TICK_MS) - 1)
 
     def was_refusing(self, start, end):
         """The webhook's receiver, whose sender may then wait 2 s before it tries again."""
