@@ -229,7 +229,8 @@ impl Reconciler<'_> {
             let monitor = Monitor::new(now, subject, prover, sites, saved);
             Kind::Keyed(Box::new(Keyed { monitor, policy: Default::default() }))
         } else {
-            let monitor = Monitor::new(now, subject, PlainProver::new(rule, index, cadence), sites, saved);
+            let monitor =
+                Monitor::new(now, subject, PlainProver::new(rule, index, cadence, lease_ms), sites, saved);
             let tuner = Tuner::new(cadence, rules.rules().iter().map(|rule| rule.range.len()).sum());
             Kind::Plain(Box::new(Plain {
                 monitor,

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
-use super::pages::LastWord;
+use super::LastWord;
 use super::rows::{Rows, add_scaled};
 use super::{Monitor, Prover, may_fire_on_silence};
+use crate::generation::scope_digest;
 use crate::timing::ABSENCE_TICKS;
 use crate::{Gaps, LogId, Now, SiteId, Tick};
 
@@ -116,6 +117,7 @@ impl Word {
         let totals_tick = Tick(tick.0.saturating_add(totals_after));
         LastWord {
             all_sites: Rows::default(),
+            nameless_debts: None,
             tick,
             log,
             gaps,
@@ -214,14 +216,19 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.names().digest() ^ self.rule().sums_fingerprint
     }
 
-    /// The same, whatever its windows are.
+    /// The same, whatever its windows are. A rule without keys shares it with any that adds up the same over the same sites.
+    /// Which keys a word has depends on its rule's limit.
     fn digest_of_records(&self) -> u64 {
-        let keys = self.rule().sum_keys().iter().map(|key| key.to_le_bytes());
-        let seed = self.names().digest() ^ u64::from(self.rule().key_limits.forget_after_ticks > 0);
+        let rule = self.rule();
+        let keys = rule.sum_keys().iter().map(|key| key.to_le_bytes());
+        let seed = match rule.is_keyed() {
+            true => self.names().digest() ^ u64::from(rule.key_limits.forget_after_ticks > 0),
+            false => scope_digest(&format!("{:?}", rule.sites), self.names().labels().0.iter()),
+        };
         keys.fold(seed, |digest, key| xxhash_rust::xxh3::xxh3_64_with_seed(&key, digest))
     }
 
-    /// Its entries, or else those from before an edit of its windows, with the lengths that these had.
+    /// Its entries, or else those of the same records under other windows or another name, with the lengths that these had.
     fn entries_in<'a>(&self, all: &'a LastSums) -> Option<(&'a [Entry], Option<&'a [u64]>)> {
         let digest = self.digest_of_records();
         let before_edit = |entries: &'a Vec<Entry>| {

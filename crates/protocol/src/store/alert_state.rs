@@ -61,8 +61,10 @@ pub struct Verdicts {
     pub explainers: Vec<(SiteId, Tick)>,
     /// Since when the records at hand have been across with no incident going on.
     pub unconfirmed_since: Option<Tick>,
-    /// The sites that took the failure with them.
+    /// The sites that took the failure with them, and have not been seen since.
     pub takers: Vec<SiteId>,
+    /// How many others did so, and have been.
+    pub takers_seen: u32,
     /// The sites that its incident has waited for since the records at hand came back.
     pub awaited: Vec<SiteId>,
     /// Since when those have been back.

@@ -669,6 +669,37 @@ fn a_customer_whose_only_site_dies_pages() {
     }
 }
 
+/// Such a site pushes no sums. It only vouches for the keys that it is asked about.
+#[test]
+fn a_customer_pages_whose_only_site_dies_with_over_a_thousand_keys() {
+    for (takes_over, returns) in [(false, false), (true, false), (false, true)] {
+        let [_, config] = totals("below = 5");
+        let mut stage = Stage::with_config(1, &config);
+        stage.keeps_marks = true;
+        stage.customers.iter_mut().for_each(|customers| customers.clear());
+        stage.set(0, "acme", [1_000, 100]);
+        for (site, nth) in (0..3).flat_map(|site| (0..1_100).map(move |nth| (site, nth))) {
+            stage.set(site, &format!("everywhere-{nth}"), [1_000, 100]);
+        }
+        stage.run_to(70.0);
+        stage.changes.clear();
+        stage.stop(0);
+        stage.cut_off.insert((0, 0));
+        stage.run_to(100.0);
+        if takes_over {
+            stage.restore(stage.back_up());
+        }
+        stage.run_to(185.0);
+        assert_eq!(told(&stage), [""; 0], "{takes_over}");
+        if returns {
+            stage.cut_off.clear();
+            stage.restart(0);
+        }
+        stage.run_to(220.0);
+        assert_eq!(told(&stage).len(), usize::from(!returns), "{takes_over} {returns}");
+    }
+}
+
 #[test]
 fn a_customer_whose_only_site_restarts_pages_nobody() {
     let mut stage = with_a_customer_of_one_site("");

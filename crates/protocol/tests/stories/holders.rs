@@ -1,7 +1,8 @@
 //! Which sites an incident is held for, and when a crossing is a new one.
 
-use safezone_protocol::{Caveat, Phase};
+use safezone_protocol::{Caveat, Phase, SiteId};
 
+use crate::absences::{set_totals, staged, totals};
 use crate::groups::{FAILING, HEALTHY};
 use crate::incidents::{
     assert_held_by, bring_back, last_of_incident, lose_with_the_leader, refusal, set_failing, told,
@@ -47,8 +48,8 @@ fn a_crossing_that_needs_the_records_of_an_awaited_site_is_the_same_incident() {
     }
     stage.cut_off.insert((2, 0));
     lose_with_the_leader(&mut stage, 1);
-    stage.windows[0] = [1_000, 90];
-    bring_back(&mut stage, 2);
+    stage.windows[..2].copy_from_slice(&[[1_000, 70], [1_000, 40]]);
+    bring_back(&mut stage, 1);
     stage.run(5_000);
     let last = last_of_incident(&stage);
     assert_eq!((last.incident.unwrap().phase, last.status.decision().unwrap().across), (Phase::Open, true));
@@ -177,9 +178,9 @@ fn confirming_a_store_resolves_no_page_of_a_site_that_turns_its_records_away() {
 
 #[test]
 fn a_return_is_no_new_page_although_the_others_are_across_without_a_site_that_has_a_hole() {
-    for config in crate::absences::totals("above = 10") {
-        let mut stage = crate::absences::staged(&config, [0; 3]);
-        crate::absences::set_totals(&mut stage, [900, 100, -500]);
+    for config in totals("above = 10") {
+        let mut stage = staged(&config, [0; 3]);
+        set_totals(&mut stage, [900, 100, -500]);
         stage.run_to(35.0);
         stage.note_downtime(2, 100);
         stage.run_to(40.0);
@@ -193,15 +194,15 @@ fn a_return_is_no_new_page_although_the_others_are_across_without_a_site_that_ha
 
 #[test]
 fn a_site_that_dies_as_the_failure_ends_elsewhere_holds_no_page_for_the_part_that_it_once_had() {
-    for config in crate::absences::totals("above = 200") {
-        let mut stage = crate::absences::staged(&config, [0; 3]);
+    for config in totals("above = 200") {
+        let mut stage = staged(&config, [0; 3]);
         for totals in [[150, 63, 0], [400, 64, 0]] {
-            crate::absences::set_totals(&mut stage, totals);
+            set_totals(&mut stage, totals);
             stage.run(5_000);
         }
         stage.cut_off.insert((1, 0));
         stage.run(500);
-        crate::absences::set_totals(&mut stage, [0, 64, 0]);
+        set_totals(&mut stage, [0, 64, 0]);
         stage.run(25_000);
         assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
     }
@@ -213,10 +214,10 @@ fn a_held_page_swallows_no_failure_that_grows_slowly_beside_a_dead_bystander() {
     let plain = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 0.1";
     for recovery in ["", "recover_at = 0.08"] {
         let config = format!("{plain}\n{recovery}");
-        let mut stage = crate::absences::staged(&config, [0; 3]);
+        let mut stage = staged(&config, [0; 3]);
         stage.cut_off.insert((2, 0));
         stage.run(15_000);
-        crate::absences::set_totals(&mut stage, [900, 0, 0]);
+        set_totals(&mut stage, [900, 0, 0]);
         stage.run(5_000);
         stage.cut_off.insert((0, 0));
         stage.run(25_000);
@@ -228,5 +229,115 @@ fn a_held_page_swallows_no_failure_that_grows_slowly_beside_a_dead_bystander() {
             assert!(errors < 100 || partial == Some(true), "{errors} {config}");
         }
         assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
+    }
+}
+
+/// Site 2 has a few errors of its own. The leader or the rule may change while both are away.
+#[test]
+fn a_healthy_site_that_leaves_with_the_failing_one_is_not_waited_for() {
+    let events: [fn(&mut Stage, &str); 3] = [
+        |_, _| {},
+        |stage, _| stage.restore(stage.back_up()),
+        |stage, config| stage.apply_rules(&config.replace("200", "201")),
+    ];
+    for (config, event) in totals("above = 200").iter().flat_map(|it| events.map(|event| (it, event))) {
+        let mut stage = staged(config, [0, 0, 5]);
+        set_totals(&mut stage, [900, 0, 5]);
+        stage.run_to(45.0);
+        stage.cut_off.extend([(0, 0), (2, 0)]);
+        stage.run_to(75.0);
+        event(&mut stage, config);
+        stage.run_to(90.0);
+        assert_held_by(&stage, 0, config);
+        set_totals(&mut stage, [0, 0, 5]);
+        bring_back(&mut stage, 0);
+        stage.run(5_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_crossing_that_needs_only_the_records_of_a_healthy_site_that_left_with_the_failing_one_is_a_new_page() {
+    for config in totals("above = 100") {
+        let mut stage = staged(&config, [20; 3]);
+        set_totals(&mut stage, [20, 500, 20]);
+        stage.run_to(45.0);
+        stage.cut_off.extend([(1, 0), (2, 0)]);
+        stage.run_to(75.0);
+        set_totals(&mut stage, [90, 500, 20]);
+        bring_back(&mut stage, 2);
+        stage.run(5_000);
+        assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
+    }
+}
+
+#[test]
+fn a_failing_site_that_has_returned_well_holds_no_page_by_leaving_again() {
+    for (config, takes_over) in totals("above = 200").iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut stage = staged(config, [0; 3]);
+        set_totals(&mut stage, [900, 0, 900]);
+        stage.run_to(45.0);
+        stage.cut_off.extend([(0, 0), (2, 0)]);
+        stage.run_to(75.0);
+        set_totals(&mut stage, [0; 3]);
+        bring_back(&mut stage, 2);
+        stage.run_to(100.0);
+        stage.cut_off.insert((2, 0));
+        stage.run_to(130.0);
+        if takes_over {
+            stage.restore(stage.back_up());
+        }
+        stage.run_to(145.0);
+        assert_held_by(&stage, 0, config);
+        bring_back(&mut stage, 0);
+        stage.run(15_000);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{takes_over} {config}");
+    }
+}
+
+#[test]
+fn sites_that_fail_only_together_are_all_waited_for() {
+    for config in totals("above = 200") {
+        let mut stage = staged(&config, [0; 3]);
+        set_totals(&mut stage, [120, 0, 110]);
+        stage.run_to(45.0);
+        stage.cut_off.extend([(0, 0), (2, 0)]);
+        stage.run_to(75.0);
+        assert_eq!(last_of_incident(&stage).holders, [0, 2].map(SiteId), "{config}");
+    }
+}
+
+#[test]
+fn a_healthy_site_that_left_during_a_held_page_hides_a_second_failure_for_no_more_than_unseen_for() {
+    let config =
+        "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nwindow = '10s'\nabove = 0.1";
+    let mut stage = staged(config, [0; 3]);
+    set_totals(&mut stage, [900, 0, 0]);
+    stage.run_to(45.0);
+    stage.cut_off.extend([(0, 0), (2, 0)]);
+    stage.run_to(75.0);
+    stage.windows[1] = [1_000, 150];
+    stage.run_to(160.0);
+    assert_eq!((told(&stage), stage.is_unconfirmed()), (vec!["firing"], true));
+    stage.run_to(185.0);
+    assert_eq!(told(&stage), ["firing", "firing", "resolved"]);
+}
+
+#[test]
+fn a_page_that_waits_out_keep_firing_for_is_not_held_for_a_site_that_has_been_retired() {
+    for config in totals("above = 200\nkeep_firing_for = '40s'") {
+        let mut stage = staged(&config, [0; 3]);
+        set_totals(&mut stage, [0, 0, 900]);
+        stage.run_to(45.0);
+        stage.cut_off.insert((2, 0));
+        stage.run_to(100.0);
+        assert_held_by(&stage, 2, &config);
+        stage.edit_fleet(|fleet| fleet.sites[2].retired = true);
+        stage.run_to(120.0);
+        assert_eq!(
+            (told(&stage), &last_of_incident(&stage).holders[..]),
+            (vec!["firing"], &[][..]),
+            "{config}"
+        );
     }
 }

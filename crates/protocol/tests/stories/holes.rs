@@ -153,9 +153,10 @@ fn a_failing_site_that_refills_its_window_beside_a_missing_bystander_has_one_pag
         stage.restart_with(0, true);
         stage.run_to(102.0);
         stage.stop(1);
-        stage.run_to(120.0);
-        set_totals(&mut stage, [300, 1, 1]);
-        stage.run_to(125.0);
+        for second in 3..=25 {
+            set_totals(&mut stage, [15 * second, 1, 1]);
+            stage.run(1_000);
+        }
         assert_eq!(told(&stage), ["firing"], "{config}");
     }
 }
@@ -179,4 +180,64 @@ fn a_site_that_is_missed_just_as_its_maintenance_begins_pages_no_low_total() {
     stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
     stage.run(30_000);
     assert_eq!(told(&stage), [""; 0]);
+}
+
+/// Site 0 fails, and is down from 60 s until 400 s. It then has `each_second` records and errors, in a window of five minutes.
+fn back_after_minutes(config: &str, each_second: [i128; 2]) -> Stage {
+    let mut stage = staged(&config.replace("'10s'", "'5m'"), [0; 3]);
+    set_totals(&mut stage, [900, 0, 0]);
+    stage.run_to(60.0);
+    stage.stop(0);
+    stage.cut_off.insert((0, 0));
+    stage.run_to(400.0);
+    let (from, through) = (Stage::tick_ending(60.0), Stage::tick_ending(400.0));
+    stage.gaps[0] = Gaps::from_iter([Gap { from, through, is_nameless: true, ..Gap::WHOLE }]);
+    stage.cut_off.clear();
+    for second in 0..30 {
+        stage.windows[0] = each_second.map(|sum| sum * second);
+        stage.set(0, "acme", stage.windows[0]);
+        match second {
+            0 => stage.restart(0),
+            9 => assert_eq!(told(&stage), ["firing"], "{config}"),
+            _ => {}
+        }
+        stage.run(1_000);
+    }
+    stage
+}
+
+#[test]
+fn a_page_ends_a_lease_after_its_site_has_returned_well_although_its_hole_is_most_of_the_window() {
+    for config in shares() {
+        assert_eq!(told(&back_after_minutes(&config, [3, 0])), ["firing", "resolved"], "{config}");
+    }
+}
+
+/// The few records that it has had do not yet take the seen value across.
+#[test]
+fn a_page_goes_on_if_its_site_returns_failing_or_with_no_records() {
+    for (config, each_second) in shares().iter().flat_map(|it| [(it, [3, 2]), (it, [0, 0])]) {
+        assert_eq!(told(&back_after_minutes(config, each_second)), ["firing"], "{each_second:?} {config}");
+    }
+}
+
+#[test]
+fn maintenance_does_not_give_up_a_site_that_has_restarted_and_awaits_its_first_batch() {
+    for (limit, pages) in [("below = 270", &[][..]), ("above = 270", &["firing"])] {
+        for config in totals(limit) {
+            let mut stage = staged(&config, [if pages.is_empty() { 100 } else { 0 }, 100, 100]);
+            set_totals(&mut stage, [100; 3]);
+            stage.run_to(45.0);
+            stage.note_downtime(0, 100);
+            stage.run_to(50.0);
+            let leave = Maintenance { until_unix_ms: u64::MAX, reason: String::new() };
+            stage.edit_fleet(|fleet| fleet.sites[0].maintenance = Some(leave));
+            stage.run_to(55.0);
+            stage.cut_off.insert((0, 0));
+            stage.run_to(160.0);
+            assert_eq!(told(&stage), pages, "{config}");
+            stage.run_to(200.0);
+            assert_eq!(told(&stage).len(), pages.len() + 1, "{config}");
+        }
+    }
 }

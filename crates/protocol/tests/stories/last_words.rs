@@ -94,40 +94,64 @@ fn a_full_disk_pages_no_low_total_whose_window_drains_before_the_gap_grows() {
     }
 }
 
-/// See journal/bugs/keyed-sum-resolves-without-a-dead-sites-part.md.
+/// The second part is only just over its site's share of the limit, so the site says that some key has it, and not which.
 #[test]
 fn a_page_does_not_resolve_without_a_part_that_its_site_never_named() {
-    let [_, config] = totals("above = 100");
-    let mut stage = staged(&config.replace("'10s'", "'10m'"), [0; 3]);
-    stage.run_to(50.0);
-    set_totals(&mut stage, [20, 0, 0]);
-    stage.run_to(70.0);
-    stage.cut_off.insert((0, 0));
-    stage.run_to(90.0);
-    set_totals(&mut stage, [20, 200, 0]);
-    stage.run_to(105.0);
-    assert_eq!(told(&stage), ["firing"]);
-    set_totals(&mut stage, [20, 90, 0]);
-    stage.run_to(125.0);
-    assert_eq!(told(&stage), ["firing"], "it has resolved");
+    for own in [20, 17] {
+        let [_, config] = totals("above = 100");
+        let mut stage = staged(&config.replace("'10s'", "'10m'"), [0; 3]);
+        stage.run_to(50.0);
+        set_totals(&mut stage, [own, 0, 0]);
+        stage.run_to(70.0);
+        stage.cut_off.insert((0, 0));
+        stage.run_to(90.0);
+        set_totals(&mut stage, [own, 200, 0]);
+        stage.run_to(105.0);
+        assert_eq!(told(&stage), ["firing"]);
+        set_totals(&mut stage, [own, 90, 0]);
+        stage.run_to(125.0);
+        assert_eq!(told(&stage), ["firing"], "it has resolved without {own}");
+        set_totals(&mut stage, [own, 70, 0]);
+        stage.run_to(145.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{own}");
+    }
 }
 
-/// See journal/bugs/keyed-sum-resolves-without-a-dead-sites-part.md.
+/// A site says nothing of a key whose part is within its share of the limit, so both look alike.
 #[test]
-#[should_panic(expected = "the page is still open")]
-fn a_page_resolves_once_it_is_only_just_back_with_the_part_of_a_site_that_had_left_before_it() {
-    let [_, config] = totals("above = 100");
-    let mut stage = staged(&config.replace("'10s'", "'10m'"), [0, -1_000, 0]);
-    set_totals(&mut stage, [500, -1_000, 0]);
-    stage.run_to(70.0);
-    stage.cut_off.insert((0, 0));
-    stage.run_to(90.0);
-    set_totals(&mut stage, [500, 200, 0]);
-    stage.run_to(105.0);
-    assert_eq!(told(&stage), ["firing"]);
-    set_totals(&mut stage, [500, -410, 0]);
-    stage.run_to(135.0);
-    assert_eq!(told(&stage), ["firing", "resolved"], "the page is still open");
+fn a_dead_site_that_had_said_nothing_of_a_key_counts_as_having_none_of_it() {
+    for own in [0, 1] {
+        let [_, config] = totals("above = 100");
+        let mut stage = staged(&config.replace("'10s'", "'10m'"), [own, 0, 0]);
+        stage.cut_off.insert((0, 0));
+        for (seconds, others) in [(50.0, 0), (65.0, 200), (70.0, 100)] {
+            set_totals(&mut stage, [own, others, 0]);
+            stage.run_to(seconds);
+        }
+        assert_eq!(told(&stage), ["firing", "resolved"], "{own}");
+    }
+}
+
+/// Site 0 says nothing as its part grows from 500 to 600, so both look alike. Only the second takes the total across.
+#[test]
+fn a_page_that_is_only_just_back_waits_until_a_dead_sites_floor_has_run_out() {
+    for own in [500, 600] {
+        let [_, config] = totals("above = 100");
+        let mut stage = staged(&config.replace("'10s'", "'10m'"), [0, -1_000, 0]);
+        set_totals(&mut stage, [500, -1_000, 0]);
+        stage.run_to(60.0);
+        set_totals(&mut stage, [own, -1_000, 0]);
+        stage.run_to(70.0);
+        stage.cut_off.insert((0, 0));
+        stage.run_to(90.0);
+        set_totals(&mut stage, [own, 200, 0]);
+        stage.run_to(105.0);
+        set_totals(&mut stage, [own, -410, 0]);
+        stage.run_to(135.0);
+        assert_held_by(&stage, 0, &config);
+        stage.run_to(240.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "{own}");
+    }
 }
 
 #[test]

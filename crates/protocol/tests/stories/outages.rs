@@ -99,8 +99,10 @@ fn a_site_that_is_lost_again_just_after_its_window_has_filled_pages_nobody() {
 #[test]
 fn a_site_that_left_before_a_rule_was_applied_explains_its_crossing_only_if_that_is_there_at_the_first_cut() {
     for (at_first, pages) in [(200, &["firing"][..]), (120, &[])] {
-        let mut stage =
-            Stage::with_config(1, &PLAIN.replace("'r'", "'old'").replace("below = 250", "above = 1e9"));
+        let mut stage = Stage::with_config(
+            1,
+            &PLAIN.replace("'r'", "'old'").replace("below = 250", "above = 1e9").replace("(x)", "(2 * x)"),
+        );
         set_sales(&mut stage, at_first);
         stage.run_to(30.0);
         stage.cut_off.insert((2, 0));
@@ -131,4 +133,40 @@ fn a_small_sites_last_sums_outlast_a_takeover_however_many_keys_fire_elsewhere()
     set_sales(&mut stage, 1);
     stage.run(3_000);
     assert_eq!(told(&stage), ["firing"]);
+}
+
+/// Site 2's sums never change, so it last sent them while the others had none, or twice and a half as many.
+#[test]
+fn the_others_total_has_halved_if_it_is_half_of_what_it_was_as_a_site_left() {
+    for (at_first, at_last, pages) in [(0, 0, &["firing"][..]), (250, 100, &[])] {
+        let mut stage =
+            Stage::with_config(1, &PLAIN.replace("250", if at_first == 0 { "50" } else { "250" }));
+        stage.windows = [[100, at_first], [100, at_first], [100, 100]];
+        stage.run_to(30.0);
+        set_sales(&mut stage, 100);
+        stage.run_to(90.0);
+        stage.changes.clear();
+        stage.cut_off.insert((2, 0));
+        stage.run_to(110.0);
+        set_sales(&mut stage, at_last);
+        stage.run(5_000);
+        assert_eq!(told(&stage), pages, "{at_first}");
+    }
+}
+
+/// In the second case, only site 2's absence takes the total under the limit.
+#[test]
+fn a_new_rule_goes_by_the_last_word_that_a_dead_site_gave_another_rule_with_the_same_sums() {
+    for (sales, pages) in [(60, &["firing"][..]), (100, &[])] {
+        let mut stage =
+            Stage::with_config(1, &PLAIN.replace("'r'", "'old'").replace("below = 250", "above = 1e9"));
+        set_sales(&mut stage, 100);
+        stage.run_to(30.0);
+        stage.cut_off.insert((2, 0));
+        stage.run_to(45.0);
+        set_sales(&mut stage, sales);
+        stage.apply_rules(PLAIN);
+        stage.run_to(50.0);
+        assert_eq!(told(&stage), pages);
+    }
 }

@@ -259,6 +259,16 @@ fn a_customer_does_not_page_for_the_records_that_a_full_site_has_turned_away_and
     assert!(crate::incidents::pages(&stage).is_empty(), "a healthy customer has paged");
 }
 
+/// To the leader, this looks like the story above.
+#[test]
+fn a_failing_customer_pages_in_time_beside_a_full_site_that_cannot_list_what_it_has_turned_away() {
+    let mut stage = settled(1, ERRORS);
+    (stage.crowded, stage.turned_away) = (Some(2), KeySet::ALL);
+    stage.set(0, "new", [100, 100]);
+    let seconds = (1..30).find(|_| (stage.run(1_000), crate::incidents::pages(&stage).len()).1 > 0);
+    assert!(seconds.is_some_and(|it| it <= 3), "it pages after {seconds:?} s");
+}
+
 /// The full site has dropped one good request of it. See journal/bugs/full-site-pages-a-healthy-customer.md.
 #[test]
 #[should_panic(expected = "the page is late")]

@@ -493,6 +493,8 @@ pub struct Verdicts {
     pub first_opened: Option<u64>,
     #[prost(bool, tag = "7")]
     pub lack_explainers: bool,
+    #[prost(uint32, tag = "126")]
+    pub takers_seen: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -83,7 +83,7 @@ impl Incidents<'_> {
             Some(after) if after.id != before.id && before.phase != Phase::Held => {
                 Err((Promise::OnePage, "it paged again, and its last page was not held".into()))
             }
-            Some(after) if after.id != before.id => self.judge_new_page(span, &awaited, look),
+            Some(after) if after.id != before.id => self.judge_new_page(&awaited, look),
             Some(after) if after.phase == Phase::Held => self.judge_holding(span, before, after, look),
             Some(_) if before.phase == Phase::Held => self.judge_reopening(span, &awaited, look),
             Some(_) => Ok(()),
@@ -160,12 +160,12 @@ impl Incidents<'_> {
     }
 
     /// Rule 7: a held page gives way to a new one.
-    fn judge_new_page(&self, span: &Span, awaited: &[usize], look: &Look) -> Result<(), Failure> {
+    fn judge_new_page(&self, awaited: &[usize], look: &Look) -> Result<(), Failure> {
         let is_new = |look: &Look| {
-            self.may_see(look, Lean::Across) && self.may_fill_without(span, awaited, look, Lean::Across)
+            self.may_see(look, Lean::Across) && self.may_fill_without(awaited, look, Lean::Across)
         };
         let (for_ms, first) = (self.case.oracle.rule.for_ms, self.case.definition.judges_waits_from(false));
-        let may_go_on = |tick| self.may_fill_without(span, awaited, &self.look(tick), Lean::Across);
+        let may_go_on = |tick| self.may_fill_without(awaited, &self.look(tick), Lean::Across);
         if !is_new(look) {
             Err((
                 Promise::OnePage,
@@ -188,8 +188,7 @@ impl Incidents<'_> {
         let may_be_deserted = self.alert.is_key && self.may_see(look, Lean::Empty);
         let is_the_old_failure = (!self.are_all_away(awaited, look).must || may_be_deserted)
             && self.may_not_seem_back(span, look)
-            && (self.may_see(look, Lean::NotAcross)
-                || self.may_fill_without(span, awaited, look, Lean::NotAcross));
+            && (self.may_see(look, Lean::NotAcross) || self.may_fill_without(awaited, look, Lean::NotAcross));
         if is_the_old_failure || !self.is_held_for_a_site(span, look).must {
             return Ok(());
         }
@@ -202,7 +201,7 @@ impl Incidents<'_> {
     /// Whether the filled value may lean this way without the sites that a page is held for.
     ///
     /// Any total is lower without a site. So under one that fires `below`, no crossing is without a site that is at hand.
-    pub(super) fn may_fill_without(&self, span: &Span, awaited: &[usize], look: &Look, lean: Lean) -> bool {
+    pub(super) fn may_fill_without(&self, awaited: &[usize], look: &Look, lean: Lean) -> bool {
         let sites = self.values().sites(Run::Page).in_doubt(look).filter(|it| awaited.contains(&it.number));
         let all = Vec::from_iter(sites.map(|site| site.held(look)));
         let is_back = |own: &Vec<Held>| own.iter().all(|it| it.is_at_hand());
@@ -211,11 +210,7 @@ impl Incidents<'_> {
         match lean {
             Lean::Across if is_low && (all.len() < awaited.len() || all.iter().any(is_back)) => false,
             Lean::NotAcross if is_low && (all.len() < awaited.len() || all.iter().any(may_be_back)) => true,
-            _ => self.may_fill(
-                &Look { without: awaited, ..look.clone() },
-                Standing::Open(span.first_opening.clone()),
-                lean,
-            ),
+            _ => self.may_fill(&Look { without: awaited, ..look.clone() }, Standing::Held, lean),
         }
     }
 

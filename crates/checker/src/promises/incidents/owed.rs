@@ -77,12 +77,16 @@ impl Incidents<'_> {
             let why = format!("the seen value has been back, and incident {} was not held", span.id);
             report(Promise::HeldWhenBack, unheld, &why);
 
-            // While the sites that it is held for are away, a crossing is another failure, which must be across in both values.
+            // While the sites that it is held for are away, or the filled value is back, a crossing is another failure, which
+            // must be across in both values.
             let is_across = |tick| {
                 let (look, awaited) = (self.look(tick), self.awaited_at(tick));
+                let may_be_a_new_failure = || {
+                    self.may_fill(&look, Standing::Open(span.first_opening.clone()), Lean::Back)
+                        || self.are_all_away(&awaited, &look).may
+                };
                 !(self.may_see(&look, Lean::NotAcross)
-                    || self.are_all_away(&awaited, &look).may
-                        && self.may_fill_without(span, &awaited, &look, Lean::NotAcross))
+                    || may_be_a_new_failure() && self.may_fill_without(&awaited, &look, Lean::NotAcross))
             };
             let swallowed = first_overdue(&opening, &|it| it.phase == Phase::Held, &is_across);
             let why = format!("it has failed anew, and incident {} stayed held", span.id);

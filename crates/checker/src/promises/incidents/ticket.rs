@@ -92,12 +92,14 @@ impl Incidents<'_> {
         let is_found =
             |tick: &u64| case.had_to_be_found(*tick) && !self.values().may_have_nobody(&self.look(*tick));
         let Some(last) = (first..now.saturating_sub(case.grace_ticks())).rfind(is_found) else { return true };
-        let Some(cut) = (last..=now).rfind(|tick| waits(*tick)) else { return false };
-        // Its wait goes on while no site is at hand to show otherwise.
-        let unseen = (cut + 1..=now).take_while(|tick| self.values().may_have_nobody(&self.look(*tick)));
-        let unseen_ms = unseen.count() as u64 * TICK_MS;
-        let wait_ms = (rule.for_ms + case.oracle.lease_ms).saturating_sub(unseen_ms);
-        self.may_have_held((wait_ms, cut, first), waits)
+        // Clients may not yet have heard of a later finding that has ended the wait.
+        (last..=now).rev().filter(|tick| waits(*tick)).any(|cut| {
+            // Its wait goes on while no site is at hand to show otherwise.
+            let unseen = (cut + 1..=now).take_while(|tick| self.values().may_have_nobody(&self.look(*tick)));
+            let unseen_ms = unseen.count() as u64 * TICK_MS;
+            let wait_ms = (rule.for_ms + case.oracle.lease_ms).saturating_sub(unseen_ms);
+            self.may_have_held((wait_ms, cut, first), waits)
+        })
     }
 
     /// The ticks by whose ends the seen value had been across for `for` and a lease, with no page.

@@ -22,6 +22,8 @@ pub enum Standing {
     Calm,
     /// It has one, which opened on a cut of the first of these ticks, and was known to have by the last.
     Open(Range<u64>),
+    /// Its incident is held, and a new one is judged. No site explains that, and no last word lasts for it.
+    Held,
     /// The record does not say.
     Either,
 }
@@ -44,7 +46,7 @@ impl Standing {
     /// Whether a site left during the incident.
     pub fn has_seen_leave(&self, departure: &Departure) -> Odds {
         match self {
-            Self::Calm => Odds { may: false, must: false },
+            Self::Calm | Self::Held => Odds { may: false, must: false },
             Self::Open(opening) => Odds {
                 may: opening.start <= departure.decided,
                 must: opening.start <= departure.left.start + 2
@@ -78,6 +80,9 @@ impl Values<'_> {
                 for own in self.at_hand(alert, site, held, look)? {
                     all.extend(fills.iter().map(|fill| added(&own, fill, 1.0)));
                     all.extend(self.evened(alert, site, held, look, &own));
+                    if lean == Lean::Back {
+                        all.extend(self.as_it_has_returned(site, held, look, &own));
+                    }
                 }
             }
             all.dedup();
@@ -134,6 +139,22 @@ impl Values<'_> {
             Some(self.part_of(sums, &Vec::from_iter(weights)))
         };
         site.reported_sights(look).chain([sight]).filter_map(evened).collect()
+    }
+
+    /// Rule 5: a site's own sums stretched over its holes, if it has had a lease of records since those and lost none.
+    fn as_it_has_returned(&self, site: &Site, held: Held, look: &Look, sums: &[i128]) -> Vec<Sums> {
+        let (rule, lease_ticks) = (self.case.oracle.rule, self.case.oracle.lease_ms / TICK_MS);
+        let has_records = Truth::size(&rule.condition, sums) >= i128::from(rule.condition.min_records.max(1));
+        let stretched = |sight: &Sight| {
+            let Sight::AtHand(holes) = sight else { return None };
+            let had = Vec::from_iter(rule.windows.iter().map(|it| 1.0 - uncovered(holes, it, look.tick)));
+            let is_old =
+                |hole: &Hole| !hole.is_lost && hole.ticks.end.saturating_add(lease_ticks) <= look.tick + 1;
+            (has_records && holes.iter().all(is_old) && had.iter().all(|part| *part > 0.0))
+                .then(|| self.part_of(sums, &Vec::from_iter(had.iter().map(|part| 1.0 / part))))
+        };
+        let Held::Sight(sight @ Sight::AtHand(_), Some(_)) = held else { return Vec::new() };
+        site.reported_sights(look).chain([sight]).filter_map(stretched).collect()
     }
 
     /// Some sums, each times its weight. A statistic of records takes a whole number of them.
@@ -389,14 +410,22 @@ impl Values<'_> {
         {
             // A site that was only silent is not yet unseen. But a new leader dates an absence by the last report.
             let is_inherited = self.may_forget(departure.left.start, look.made_ms.end);
-            let unseen_ms = if is_inherited { departure.left.start * TICK_MS } else { noticed_ms };
-            odds.may |= unseen_ms <= leave.stored_ms || run_out.may;
+            let away_ms = site.when_ms(Sight::is_away);
+            let mut away_ms = away_ms.iter().filter(|ms| noticed_ms < ms.end && leave.asked_ms <= ms.end);
+            odds.may |= is_inherited && departure.left.start * TICK_MS <= leave.stored_ms
+                || away_ms.any(|ms| ms.start <= leave.stored_ms)
+                || run_out.may;
             let is_in_force =
                 leave.stored_ms + DEADLINE_MS < look.made_ms.start && look.made_ms.end < leave.until_ms;
             let is_away =
                 site.when_ms(|it| *it == Sight::Excused).iter().any(|ms| ms.contains(&look.made_ms.start));
-            let was_unseen = Tick(departure.decided).end_ms() < leave.asked_ms;
-            odds.must |= is_in_force && is_away && (was_unseen || run_out.must);
+            let was_missing = Tick(departure.decided).end_ms() < leave.asked_ms
+                && site.when_ms(|it| *it == Sight::Missing).iter().any(|ms| ms.contains(&leave.asked_ms))
+                && departure
+                    .went_missing
+                    .iter()
+                    .all(|tick| Tick(*tick).end_ms() + DEADLINE_MS < leave.asked_ms);
+            odds.must |= is_in_force && is_away && (was_missing || run_out.must);
         }
         Odds { must: odds.must && !self.may_start_again(site, departure, look), ..odds }
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use safezone_protocol::{TICK_MS, Tick};
 
-use super::super::{Alert, Sight};
+use super::super::{Alert, Sight, ranges};
 use super::filled::Odds;
 use super::{Departure, Held, Lean, Look, Run, Site, Standing, Values};
 
@@ -50,7 +50,7 @@ impl Values<'_> {
         let Held::Sight(sight, Some(departure)) = held else { return Odds::NEVER };
         let (run_out, dropped) =
             (self.has_run_out(site, departure, look), self.is_dropped(site, departure, look));
-        if matches!(standing, Standing::Open(_))
+        if matches!(standing, Standing::Open(_) | Standing::Held)
             || run_out.must
             || dropped.must
             || !self.may_lack_word(alert, departure, look)
@@ -171,7 +171,27 @@ impl Values<'_> {
         let must = may
             && left.must
             && !since_opening(&asked).any(|tick| without(tick, Lean::Failing))
-            && !since_opening(&before).any(|tick| with(tick, Lean::NotFailing));
+            && !since_opening(&before).any(|tick| with(tick, Lean::NotFailing))
+            && !self.may_be_a_bystander(alert, departure, since_opening(&before));
         Odds { may, must }
+    }
+
+    /// Whether a site may have left together with others, and the value may have been back without those at one of some ticks.
+    fn may_be_a_bystander(&self, alert: &Alert, departure: &Departure, mut ticks: Range<u64>) -> bool {
+        let until_decided = |it: &Departure| it.left.start..it.decided + 1;
+        let has_left_too = |site: &&Site| {
+            site.number != departure.site
+                && site
+                    .departures
+                    .iter()
+                    .any(|it| ranges::overlap(&until_decided(it), &until_decided(departure)))
+        };
+        let others =
+            Vec::from_iter(self.sites(Run::Page).all().iter().filter(has_left_too).map(|it| it.number));
+        !others.is_empty()
+            && ticks.any(|tick| {
+                let look = Look { without: &others, ..self.with_it(Run::Page, departure, tick) };
+                self.may_see(alert, &look, Lean::NotFailing)
+            })
     }
 }

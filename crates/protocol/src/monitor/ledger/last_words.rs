@@ -6,7 +6,7 @@ use safezone_zones::KeyZones;
 
 use super::LedgerProver;
 use crate::message::ledger::{KeyId, Statement, Sums};
-use crate::monitor::pages::LastWord;
+use crate::monitor::LastWord;
 use crate::monitor::{add_up, may_fire_on_silence};
 use crate::{Caveat, SiteId};
 
@@ -16,6 +16,8 @@ struct Draft {
     sums: Vec<(KeyId, Sums)>,
     totals: Vec<(KeyId, Vec<i128>)>,
     floors: Vec<(KeyId, [f64; 1])>,
+    /// By bucket.
+    nameless_debts: Vec<(KeyId, [f64; 1])>,
 }
 
 impl LedgerProver {
@@ -83,6 +85,10 @@ impl LedgerProver {
             // A floor that was lent under a higher limit would pass for many more records than the site had.
             let changed = stated(site).and_then(|it| self.limits.changed_since(it.edition));
             let has_its_limit = |bucket| changed.as_ref().is_some_and(|it| !it.contains(&bucket));
+            // A site that owes has used up its share of a total's limit as well.
+            let share = stated(site).map_or(0.0, |it| it.terms.share.fraction());
+            let debt =
+                |floor: i64, it: &KeyZones| [(floor as f64 - it.calm(share, &no_sums).max(0.0)) * it.unit()];
             for (bucket, statement) in self.book.cells_of(*site) {
                 match statement {
                     Statement::Pushes(rows) => {
@@ -107,15 +113,15 @@ impl LedgerProver {
                     Statement::Lends { key, floor } | Statement::Owes { key: Some(key), floor }
                         if floor < 0 =>
                     {
-                        // It has used up its share of a total's limit as well.
-                        let share = stated(site).map_or(0.0, |it| it.terms.share.fraction());
-                        let debt =
-                            |it: &KeyZones| (floor as f64 - it.calm(share, &no_sums).max(0.0)) * it.unit();
-                        draft.floors.extend(self.zones_of(key).map(|zones| (key, [debt(zones)])));
+                        draft.floors.extend(self.zones_of(key).map(|zones| (key, debt(floor, zones))));
+                    }
+                    Statement::Owes { key: None, floor } if floor < 0 => {
+                        draft
+                            .nameless_debts
+                            .extend(self.zones.as_ref().map(|it| (bucket.into(), debt(floor, it))));
                     }
                     Statement::Lends { key, floor } if floor > 0 && has_its_limit(bucket) => {
                         // A floor under a total includes the site's share of the limit, which none of its records made.
-                        let share = stated(site).map_or(0.0, |it| it.terms.share.fraction());
                         let own = self.zones_of(key).map(|it| {
                             (floor as f64 - it.calm(share, &no_sums).max(0.0)) * it.unit()
                                 / it.harmless_record()
@@ -163,6 +169,7 @@ impl LedgerProver {
                 totals: draft.totals.drain(..).collect(),
                 totals_tick: self.tick,
                 floors: draft.floors.into_iter().collect(),
+                nameless_debts: Some((self.hashing, draft.nameless_debts.into_iter().collect())),
                 ..LastWord::default()
             };
             Some((site, word))

@@ -1,8 +1,8 @@
-//! The keys of a rule that fires on silence which only a few sites know.
+//! The keys of a rule that fires on silence which some sites may not know.
 //!
 //! If those sites die, no other speaks of such a key, or can give its name. So the leader asks for the name ahead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_rules::GroupKey;
 
@@ -14,7 +14,7 @@ use crate::monitor::prover::Slot;
 use crate::monitor::{Keys, LastSums, Scope};
 use crate::{Now, SiteId};
 
-/// A key is local if no more sites than this have it.
+/// A key comes before the others if no more sites than this are known to have it.
 const SITES_MAX: usize = 4;
 
 /// A monitor keeps the names of no more local keys than this.
@@ -29,6 +29,8 @@ const FIRST_ROUNDS: u64 = 3;
 pub(super) struct LocalKeys {
     /// Each with a site that has had records of it.
     sites: BTreeMap<KeyId, SiteId>,
+    /// Those that many sites may have. They give way to the rest.
+    spare: BTreeSet<KeyId>,
     /// Whose turn it is.
     next: SiteId,
 }
@@ -37,34 +39,59 @@ impl LocalKeys {
     pub fn has(&self, id: KeyId) -> bool {
         self.sites.contains_key(&id)
     }
+
+    fn is_full(&self) -> bool {
+        self.sites.len() >= KEYS_MAX
+    }
+
+    /// False if there is no room for it.
+    fn add(&mut self, id: KeyId, site: SiteId, is_spare: bool) -> bool {
+        if self.is_full() && !self.has(id) {
+            let Some(other) = self.spare.first().copied().filter(|_| !is_spare) else { return false };
+            self.spare.remove(&other);
+            self.sites.remove(&other);
+        }
+        self.sites.insert(id, site);
+        _ = if is_spare { self.spare.insert(id) } else { self.spare.remove(&id) };
+        true
+    }
 }
 
 impl LedgerProver {
-    /// Looks for more of them at the sites that push all their keys, and asks for the names that it lacks.
+    /// Looks for more of them among the keys that sites push or vouch for, and asks for the names that it lacks.
     pub(super) fn name_local_keys(&mut self) {
         // The first rounds need the line for the statuses.
         if self.rule.key_limits.forget_after_ticks == 0 || self.rounds <= FIRST_ROUNDS {
             return;
         }
         let (first, mut searched, dims) = (std::mem::take(&mut self.local.next), 0, self.dims());
-        for &site in self.panel.sites().iter().filter(|it| **it >= first && !self.panel.is_selective(**it)) {
+        for &site in self.panel.sites().iter().filter(|it| **it >= first) {
             if searched >= SEARCHED {
                 self.local.next = site;
                 break;
             }
-            searched += self.book.held_by(site);
+            // A large site states only the keys that it is asked for, so any number of sites may have those.
+            let is_large = self.panel.is_selective(site);
             for (bucket, statement) in self.book.cells_of(site) {
-                let Statement::Pushes(rows) = statement else { continue };
-                // With none of its sites at hand, an alert has no value.
-                if self.book.holder_count(bucket) > SITES_MAX.min(self.feeds.len() - 1) {
-                    continue;
+                if is_large && self.local.is_full() {
+                    break;
                 }
-                for (id, _) in rows.iter(dims).filter(|(_, sums)| has_records(sums)) {
-                    if self.local.sites.len() < KEYS_MAX || self.local.has(id) {
-                        self.local.sites.insert(id, site);
-                        if self.named.slot(id).is_none() {
-                            self.unsent.directions.entry(site).or_default().names.push(bucket);
-                        }
+                searched += 1;
+                let holders = self.book.holder_count(bucket);
+                let ids = match statement {
+                    // With none of its sites at hand, an alert has no value.
+                    _ if holders >= self.feeds.len() => continue,
+                    Statement::Pushes(rows) => {
+                        rows.iter(dims).filter(|(_, sums)| has_records(sums)).map(|(id, _)| id).collect()
+                    }
+                    Statement::Lends { key, floor } if floor > 0 => vec![key],
+                    _ => continue,
+                };
+                for id in ids {
+                    if self.local.add(id, site, is_large || holders > SITES_MAX)
+                        && self.named.slot(id).is_none()
+                    {
+                        self.unsent.directions.entry(site).or_default().names.push(bucket);
                     }
                 }
             }
@@ -76,14 +103,19 @@ impl LedgerProver {
     pub(super) fn take_deserted_keys(&mut self, scope: &Scope, keys: &Keys) -> Vec<Slot> {
         let (mut sites, mut slots) = (std::mem::take(&mut self.local.sites), Vec::new());
         sites.retain(|&id, site| {
-            let mut holders = self.book.holders(self.hashing.bucket(id));
-            if holders.any(|site| self.panel.has(site) && self.row_at(site, id).is_some()) {
+            let bucket = self.hashing.bucket(id);
+            let has_it = |site: &SiteId| {
+                let lends = || matches!(self.book.cell(bucket, *site), Some(Statement::Lends { key, .. }) if key == id);
+                self.panel.has(*site) && (self.row_at(*site, id).is_some() || lends())
+            };
+            if let Some(holder) = self.book.holders(bucket).find(has_it) {
+                *site = holder;
                 return true;
             }
             // Only its site can say that a key is gone, until that would have forgotten it.
             if self.panel.has(*site) {
                 let stated = self.feeds.get(site).and_then(|feed| feed.stated_at(self.tick));
-                return stated.is_none_or(|it| it.window.is_blank() || !it.terms.pushes_all);
+                return stated.is_none_or(|it| it.window.is_blank());
             }
             // A site that is missing may have shared the key with one that is away on maintenance.
             let away = scope
@@ -97,6 +129,7 @@ impl LedgerProver {
             }
             self.tick < since + memory_ticks(&self.rule)
         });
+        self.local.spare.retain(|id| sites.contains_key(id));
         self.local.sites = sites;
         slots
     }
@@ -124,7 +157,7 @@ impl LedgerMonitor {
         {
             for key in names.iter().filter_map(|name| GroupKey::from_bytes(name)) {
                 let slot = self.prover.named.insert(&key, now.tick());
-                self.prover.local.sites.insert(self.prover.named.id(slot), site);
+                self.prover.local.add(self.prover.named.id(slot), site, true);
             }
         }
     }

@@ -5,7 +5,7 @@ use super::panel::Role;
 use super::{Attempt, LedgerProver, Panel, Phase};
 use crate::message::Share;
 use crate::message::ledger::{Bucket, Statement, Terms};
-use crate::monitor::pages::LastWord;
+use crate::monitor::LastWord;
 use crate::monitor::{Regrouping, Scope};
 use crate::{Now, SiteId, Tick};
 

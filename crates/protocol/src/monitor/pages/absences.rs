@@ -1,14 +1,14 @@
 //! Which sites a round lacks, since when, and how much of each window.
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 use std::collections::BTreeMap;
 
 use safezone_rules::{Rule, Window};
 
-use super::last_words::{LastWord, LastWords};
-use crate::monitor::Scope;
+use super::last_words::LastWords;
 use crate::monitor::evidence::fires_on_silence;
 use crate::monitor::rows::{KeyId, Rows};
+use crate::monitor::{LastWord, Scope};
 use crate::timing::PROMISE_MS;
 use crate::{Caveat, Gap, GapKind, Gaps, Part, Reason, SiteId, TICK_MS, Tick};
 
@@ -25,14 +25,20 @@ pub(in crate::monitor) enum Run {
 
 /// One site's absence, from when its sums were last complete until they are again.
 #[derive(Clone, Copy, Debug)]
-struct Absence {
-    /// See [`Absent`] for these six.
-    since: Tick,
-    left: Tick,
-    seen_through: Tick,
-    serial: u64,
-    was_met_under_another_rule: bool,
-    is_of_another_rule: bool,
+pub(in crate::monitor) struct Absence {
+    /// When it last became unseen.
+    pub since: Tick,
+    /// The same, unless it has gone missing since then.
+    pub left: Tick,
+    /// No cut of a later tick had all of its sums.
+    pub seen_through: Tick,
+    /// Numbers the absences in the order in which they began, from 1. It is 0 if an earlier leader has met this one.
+    pub serial: u64,
+    /// Whether some site had returned too lately for this one's floors to allow for it.
+    pub left_at_a_return: bool,
+    /// Whether its last word is from before an edit of the value or the limit, and whether a round had lacked it by then.
+    pub is_of_another_rule: bool,
+    pub was_met_under_another_rule: bool,
     /// Whether the last round had none of its sums, and whether it was unseen there.
     was_missing: bool,
     was_unseen: bool,
@@ -61,24 +67,24 @@ pub(in crate::monitor) struct Absent<'a> {
     /// Whether it has a hole that is still growing, and whether that is of only some of its records.
     pub is_draining: bool,
     pub is_partly_dark: bool,
-    /// When it last became unseen.
-    pub since: Tick,
-    /// The same, unless it has gone missing since then.
-    pub left: Tick,
-    /// No cut of a later tick had all of its sums.
-    pub seen_through: Tick,
+    /// The last tick of its holes, if it is at hand and they have all closed.
+    pub holes_ended: Option<Tick>,
     /// Whether it has been unseen for `unseen_for`.
     pub has_run_out: bool,
-    /// Numbers the absences in the order in which they began, from 1. It is 0 if an earlier leader has met this one.
-    pub serial: u64,
-    /// Whether its last word is from before an edit of the value or the limit, and whether a round had lacked it by then.
-    pub is_of_another_rule: bool,
-    pub was_met_under_another_rule: bool,
+    absence: &'a Absence,
     pub word: Option<&'a LastWord>,
     /// A hole of its that keeps the rule from being SAFE if it holds a page.
     pub hole: Option<Reason>,
     /// For each sum, the part of the last word that fills it: for a status and a page, and the same once the word has run out.
     weights: [[Vec<f64>; 2]; 2],
+}
+
+impl std::ops::Deref for Absent<'_> {
+    type Target = Absence;
+
+    fn deref(&self) -> &Absence {
+        self.absence
+    }
 }
 
 impl Absent<'_> {
@@ -171,6 +177,7 @@ impl<'a> Lacks<'a> {
     pub fn has_taken_along(&self, rule: &Rule, key: KeyId) -> bool {
         let has_it = |word: &LastWord| {
             word.sums.get(key).is_some_and(|sums| !word.may_lack_keys || sums.iter().any(|sum| *sum != 0))
+                || word.floor_of(key) > Some(0.0)
         };
         self.remembering.iter().any(|word| has_it(word)) && fires_on_silence(rule)
     }
@@ -224,6 +231,7 @@ impl Absences {
         let holes =
             |site: SiteId| gaps.get(&site).into_iter().flat_map(Gaps::iter).filter(|gap| !is_of_youth(gap));
         let lacks = |site: SiteId| is_missing(site) || holes(site).next().is_some();
+        let last_return = LazyCell::new(|| scope.last_return());
         for site in scope.members.iter().copied().filter(|site| lacks(*site)) {
             let (departure, is_missing) =
                 (scope.departure(site).or(scope.excused_departure(site)), is_missing(site));
@@ -258,6 +266,7 @@ impl Absences {
                     left,
                     seen_through,
                     serial: if is_met { 0 } else { self.serial },
+                    left_at_a_return: seen_through < *last_return + PROMISE_MS / TICK_MS,
                     was_met_under_another_rule: false,
                     is_of_another_rule: false,
                     was_missing: is_missing,
@@ -267,11 +276,9 @@ impl Absences {
             });
             (absence.was_missing, absence.was_unseen) = (is_missing, is_unseen);
             // Rule 8.
-            absence.is_dropped |= scope.excused_since(site).is_some_and(|excused| {
-                let is_given_up = departure.is_none() && scope.excluded.binary_search(&site).is_ok();
-                let was_unseen = is_given_up || (!is_missing && absence.since <= excused);
-                is_unseen && (was_unseen || tick >= absence.since + rule.unseen_for_ticks())
-            });
+            let is_given_up = departure.is_none() && scope.excluded.binary_search(&site).is_ok();
+            let has_run_out = tick >= absence.since + rule.unseen_for_ticks();
+            absence.is_dropped |= is_unseen && scope.is_on_maintenance(site) && (is_given_up || has_run_out);
             self.by_site.insert(site, absence);
         }
         let Some(has_sums) = has_sums else { return };
@@ -291,7 +298,7 @@ impl Absences {
         gaps: &BTreeMap<SiteId, Gaps>,
         part_of: &'a dyn Fn(SiteId) -> Rows,
     ) -> Lacks<'a> {
-        let absent = |(&site, absence): (&SiteId, &Absence)| {
+        let absent = |(&site, absence): (&SiteId, &'a Absence)| {
             let is_missing = at_hand.binary_search(&site).is_err();
             let word = self.words.of(site).map(|(word, _)| word);
             let own = gaps.get(&site).filter(|_| !is_missing).into_iter().flat_map(Gaps::iter);
@@ -306,13 +313,9 @@ impl Absences {
                 is_excused: is_missing && scope.excluded.binary_search(&site).is_ok(),
                 is_draining,
                 is_partly_dark: holes.iter().any(|gap| gap.is_growing && gap.part < Part::WHOLE),
-                since: absence.since,
-                left: absence.left,
-                seen_through: absence.seen_through,
+                holes_ended: holes.iter().map(|gap| gap.through).max().filter(|_| !is_draining),
                 has_run_out: (is_missing || is_draining) && tick >= absence.since + rule.unseen_for_ticks(),
-                serial: absence.serial,
-                is_of_another_rule: absence.is_of_another_rule,
-                was_met_under_another_rule: absence.was_met_under_another_rule,
+                absence,
                 word,
                 hole: hole.map(|gap| Reason::of_gap(site, &gap.cause)),
                 weights,

@@ -4,53 +4,9 @@ use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 
-use crate::monitor::difference;
 use crate::monitor::rows::{KeyId, Rows, add_scaled, stretch};
-use crate::{Caveat, Gaps, LogId, SiteId, Tick};
-
-/// The last that a prover had of one site.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LastWord {
-    pub tick: Tick,
-    pub log: LogId,
-    /// What those sums already lacked.
-    pub gaps: Gaps,
-    pub sums: Rows,
-    /// What the site added to the margins of other keys. A positive floor is in
-    /// [harmless records](safezone_zones::KeyZones::harmless_record), since a limit may be edited while the site is away.
-    /// A negative one is a margin of the default zone.
-    pub floors: Rows<f64>,
-    /// Whether the site may have been a witness for keys that it says nothing of.
-    pub may_lack_keys: bool,
-    /// Whether it had sent the sums of only the keys that it was asked for.
-    pub is_of_some_keys: bool,
-    /// The same keys' sums over the sites at hand, if the rule fires on silence.
-    pub totals: Rows,
-    /// Those sites include all that left at this tick or later, or together with this one.
-    pub totals_tick: Tick,
-    /// What it had when other sites left before it, if that is known. The totals of their words have that much of it.
-    pub earlier: Rows,
-    /// The sums over all sites at hand at its tick, of the keys for which those are known and may have an alert. Not stored.
-    pub all_sites: Rows,
-}
-
-impl LastWord {
-    /// Its part of the totals in the words of sites that left before it. Its own fall since then is none of the sites at hand.
-    pub fn part_of_totals(&self, key: KeyId) -> Option<&[i128]> {
-        self.earlier.get(key).max(self.sums.get(key))
-    }
-
-    /// Whether sums with the `new` log and gaps lack something that those with the `old` had. What a log never
-    /// held, no sums have had.
-    pub fn is_outlived(old: (LogId, &Gaps), new: (LogId, &Gaps)) -> bool {
-        old.0 != new.0
-            || (new.1.is_growing() && !old.1.is_growing())
-            || new
-                .1
-                .causes()
-                .any(|cause| !old.1.has(cause) && !matches!(cause, Caveat::ShortLog | Caveat::LacksField(_)))
-    }
-}
+use crate::monitor::{LastWord, difference};
+use crate::{Caveat, SiteId, Tick};
 
 /// The last words of one monitor's sites.
 #[derive(Clone, Debug, Default)]

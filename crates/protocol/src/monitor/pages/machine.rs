@@ -96,7 +96,7 @@ pub(in crate::monitor) fn next(mut track: Track, waits: Waits, evidence: Evidenc
             if evidence.grade != Grade::Void {
                 give_verdicts(&mut track, waits, values);
             }
-            sides_of(&track, values, evidence)
+            sides_of(&track, waits, values, evidence)
         }
     };
     advance_waits(&mut track, waits, evidence, sides);
@@ -109,7 +109,7 @@ pub(in crate::monitor) fn next(mut track: Track, waits: Waits, evidence: Evidenc
         if evidence.grade == Grade::Cut && sides.seen.is_some() {
             turn(&mut track, waits, evidence, values, sides);
         }
-        note_unconfirmed(&mut track, evidence, sides);
+        note_unconfirmed(&mut track, evidence, values, sides);
     }
     assert_invariants(before, &track, evidence, sides);
     (track, sides)
@@ -135,6 +135,7 @@ fn give_verdicts(track: &mut Track, waits: Waits, values: &Values<'_>) {
     let was_back = verdicts.back_since.is_some() || track.seen != Recovery::NotBegun;
     let mut takers = std::mem::take(&mut verdicts.takers);
     takers.retain(|site| values.counts(*site));
+    verdicts.awaited.retain(|site| values.counts(*site));
     if seen <= Some(Level::Back) && !was_back {
         takers.extend(values.new_takers(track, waits.lease));
         takers.extend(values.partly_dark_takers(track));
@@ -145,16 +146,18 @@ fn give_verdicts(track: &mut Track, waits: Waits, values: &Values<'_>) {
     }
     takers.sort_unstable();
     takers.dedup();
-    let are_most_back = 2 * takers.iter().filter(|site| values.is_unseen(**site)).count() < takers.len();
-    if are_most_back || (seen > Some(Level::Back) && phase == Phase::Open) {
+    let back = takers.extract_if(.., |site| !values.is_unseen(*site));
+    let takers_seen = back.fold(track.verdicts.takers_seen, |count, _| count + 1);
+    if takers.len() < takers_seen as usize || (seen > Some(Level::Back) && phase == Phase::Open) {
         takers.clear();
         track.verdicts.awaited.retain(|site| !values.is_unseen_without_a_word(*site));
     }
+    track.verdicts.takers_seen = if takers.is_empty() { 0 } else { takers_seen };
     track.verdicts.takers = takers;
 }
 
 /// Rules 2, 5 and 6.
-fn sides_of(track: &Track, values: &Values<'_>, evidence: Evidence<'_>) -> Sides {
+fn sides_of(track: &Track, waits: Waits, values: &Values<'_>, evidence: Evidence<'_>) -> Sides {
     let (seen, Verdicts { explainers, takers, .. }) = (values.seen(track), &track.verdicts);
     let mut sides = Sides::exact(seen);
     // Floors prove only the seen value, so the filled value of a calm alert is not looked at.
@@ -172,7 +175,7 @@ fn sides_of(track: &Track, values: &Values<'_>, evidence: Evidence<'_>) -> Sides
             && !awaits_all
             && !values.has_no_site()
             && !values.is_short_of_records(track)
-            && values.filled(track, &[]) <= Some(Level::Back);
+            && values.is_filled_back(track, waits.lease);
     }
     sides
 }
@@ -276,7 +279,8 @@ fn goes_on(track: &Track, values: &Values<'_>, sides: Sides, evidence: Evidence<
     let are_all_missing = !awaited.is_empty() && awaited.iter().all(is_missing);
     match sides.seen {
         _ if evidence.is_for_page && are_all_missing && !values.is_deserted => false,
-        Some(Level::Across) => true,
+        Some(Level::Across) if !evidence.is_for_page || values.is_deserted => true,
+        Some(Level::Across) => values.filled(track, &[]) > Some(Level::Back),
         Some(Level::Between) => {
             !awaited.iter().any(|site| values.is_unseen(*site))
                 || values.filled(track, awaited) <= Some(Level::Back)
@@ -286,11 +290,11 @@ fn goes_on(track: &Track, values: &Values<'_>, sides: Sides, evidence: Evidence<
 }
 
 /// Rule 9. A crossing that lasts for `for` and a lease would have opened an incident by then, but for unseen sites.
-fn note_unconfirmed(track: &mut Track, evidence: Evidence<'_>, sides: Sides) {
+fn note_unconfirmed(track: &mut Track, evidence: Evidence<'_>, values: &Values<'_>, sides: Sides) {
     if sides.seen != Some(Level::Across) || track.phase() == Some(Phase::Open) {
         track.verdicts.unconfirmed_since = None;
     } else if evidence.may_start_wait || sides.is_explained() {
-        track.verdicts.unconfirmed_since.get_or_insert(evidence.tick);
+        track.verdicts.unconfirmed_since.get_or_insert_with(|| values.without_them_since());
     }
 }
 

@@ -15,7 +15,7 @@ use crate::monitor::prover::Crowded;
 use crate::monitor::rows::{KeyId, add_scaled, stretch};
 use crate::monitor::{add_up, difference};
 use crate::store::Track;
-use crate::{Bounds, Cut, Reason, SiteId, Tick};
+use crate::{Bounds, Cut, SiteId, Tick};
 
 /// What the rest of a window may add to a sum: from one record to more than any window holds.
 const AMOUNTS: [i128; 4] = [1, 1 << 20, 1 << 40, 1 << 62];
@@ -62,7 +62,7 @@ pub(in crate::monitor) struct Values<'a> {
 #[derive(Clone, Copy)]
 pub(in crate::monitor) enum Word<'a> {
     Sums(&'a [i128]),
-    /// See [`LastWord::floors`](super::LastWord::floors).
+    /// See [`LastWord::floors`](crate::monitor::LastWord::floors).
     Floor(f64),
 }
 
@@ -108,7 +108,24 @@ impl<'a> Values<'a> {
 
     /// Rule 1, with neither the records nor the last words of the sites in `except`.
     pub fn filled(&self, track: &Track, except: &[SiteId]) -> Option<Level> {
-        let Some((sums, floors)) = self.fill(track, except) else { return Some(Level::Back) };
+        self.filled_as(track, except, &[])
+    }
+
+    /// Rule 5. A site that has lost no acknowledged input may be judged by its records once it has had a lease of them.
+    pub fn is_filled_back(&self, track: &Track, lease: u64) -> bool {
+        let (condition, least) = (&self.rule.condition, i128::from(self.rule.condition.min_records.max(1)));
+        let speaks_for_itself = |it: &&Absent<'_>| {
+            it.holes_ended.is_some_and(|tick| self.tick() >= tick + lease)
+                && !it.counts_in(Run::Status)
+                && it.weights(self.run, false).iter().all(|part| *part < 1.0)
+                && self.lacks.part(it.site, self.key).is_some_and(|own| condition.count(own) >= least)
+        };
+        let returned = Vec::from_iter(self.absent().filter(speaks_for_itself).map(|it| it.site));
+        [&[][..], &returned].iter().dedup().any(|it| self.filled_as(track, &[], it) <= Some(Level::Back))
+    }
+
+    fn filled_as(&self, track: &Track, except: &[SiteId], returned: &[SiteId]) -> Option<Level> {
+        let Some((sums, floors)) = self.fill(track, except, returned) else { return Some(Level::Back) };
         let level = self.level(&sums, track);
         let [debts, credits] =
             [-1.0, 1.0].map(|sign| floors.iter().map(|it| (sign * it).max(0.0)).sum::<f64>());
@@ -126,31 +143,29 @@ impl<'a> Values<'a> {
         }
     }
 
-    /// Whether that is across, and a rule that has only just begun has seen enough to say so.
+    /// Whether that is across, and a rule that has only just begun has seen enough to say so. No word lasts for a new incident.
     pub fn is_filled_across(&self, track: &Track, except: &[SiteId]) -> bool {
-        let is_across =
-            self.filled(track, except) == Some(Level::Across) || self.goes_on_without_excused(track, except);
-        is_across && !self.is_too_young()
+        let is_across = self.filled(&Track::default(), except) == Some(Level::Across);
+        (is_across || self.goes_on_without_excused(track, except)) && !self.is_too_young()
     }
 
-    /// The filled sums, and the floors that add to their margin. `None` if no site that counts knows the key.
-    fn fill(&self, track: &Track, except: &[SiteId]) -> Option<(Vec<i128>, Vec<f64>)> {
+    /// `None` if no site that counts knows the key.
+    fn fill(&self, track: &Track, except: &[SiteId], returned: &[SiteId]) -> Option<Fill> {
         let (mut sums, mut floors, mut is_known) = (self.sums_without(except), Vec::new(), self.is_known);
         let has_some = except.iter().any(|site| self.lacks.is_at_hand(*site));
         // A total that fires on silence is across without any site, so such a crossing is no other's.
         if !except.is_empty() && (self.is_deserted || has_some) && fires_on_silence(self.rule) {
             return None;
         }
-        if !self.rule.windows.iter().all_equal() {
-            self.even_out(&mut sums, except);
-        }
+        self.even_out(&mut sums, except, returned);
         if let Some(young) = self.lacks.young(self.run) {
             let covered = sums.clone();
             add_scaled(self.rule, &mut sums, &covered, young.uncovered.iter().copied().map(stretch));
         }
         let is_low = !self.words().is_empty() && fires_on_silence(self.rule);
         let others = OnceCell::new();
-        for (absent, word) in self.words().iter().filter(|(it, _)| except.binary_search(&it.site).is_err()) {
+        for (absent, word) in self.words().iter().filter(|(it, _)| !is_in(except, it) && !is_in(returned, it))
+        {
             // Rule 4.
             let has_run_out = absent.has_run_out && (is_low || !self.has_left_during(absent, track));
             let weights = absent.weights(self.run, has_run_out);
@@ -175,13 +190,16 @@ impl<'a> Values<'a> {
         past.map(|(.., sum)| *sum).all_equal_value() == Ok(0)
     }
 
-    /// A hole tilts a comparison of windows. So a site with no last sums to fill its hole with is stretched over that, or is
-    /// left out of every window if it lacks one whole.
-    fn even_out(&self, sums: &mut Vec<i128>, except: &[SiteId]) {
-        let lacks_sums = |it: &&'a Absent<'a>| {
-            !matches!(self.words_of(it).next(), Some(Word::Sums(_))) || self.lacks_its_past(it)
-        };
-        for absent in self.absent().filter(|it| except.binary_search(&it.site).is_err()).filter(lacks_sums) {
+    /// Stretches the `returned` sites over their holes. A hole tilts a comparison of windows, so there a site with no last sums
+    /// to fill it with is stretched too, or is left out of every window if it lacks one whole.
+    fn even_out(&self, sums: &mut Vec<i128>, except: &[SiteId], returned: &[SiteId]) {
+        let compares = !self.rule.windows.iter().all_equal();
+        let has_sums =
+            |it| matches!(self.words_of(it).next(), Some(Word::Sums(_))) && !self.lacks_its_past(it);
+        let all = self.absent().take_while(|_| compares || !returned.is_empty());
+        for absent in
+            all.filter(|it| !is_in(except, it) && (is_in(returned, it) || compares && !has_sums(it)))
+        {
             let Some(own) = self.lacks.part(absent.site, self.key) else { continue };
             let uncovered = absent.weights(self.run, absent.has_run_out);
             if uncovered.iter().any(|part| *part >= 1.0) {
@@ -247,7 +265,7 @@ impl<'a> Values<'a> {
         if self.run == Run::Page || track.opening.is_none() || excused.peek().is_none() {
             return false;
         }
-        let Some((mut sums, _)) = self.fill(track, except) else { return false };
+        let Some((mut sums, _)) = self.fill(track, except, &[]) else { return false };
         for absent in excused {
             let had = absent.word.and_then(|it| it.sums.get(self.key)).unwrap_or_default();
             add_scaled(self.rule, &mut sums, had, absent.left_behind(self.rule, self.tick()));
@@ -255,6 +273,13 @@ impl<'a> Values<'a> {
         self.level(&sums, track) == Some(Level::Across)
     }
 }
+
+fn is_in(sites: &[SiteId], absent: &Absent<'_>) -> bool {
+    sites.binary_search(&absent.site).is_ok()
+}
+
+/// The filled sums, and the floors that add to their margin.
+type Fill = (Vec<i128>, Vec<f64>);
 
 /// See [`Values::have_others_halved`].
 type Others = (Vec<i128>, Vec<(Tick, Vec<i128>)>);
@@ -273,12 +298,11 @@ impl<'a> Values<'a> {
     /// Sums with a hole may have a floor beside them, which fills it.
     fn words_of(&self, absent: &'a Absent<'a>) -> impl Iterator<Item = Word<'a>> + use<'a> {
         let sums = absent.word.and_then(|it| it.sums.get(self.key));
-        let floor =
-            absent.word.and_then(|it| it.floors.get(self.key)).filter(|it| sums.is_none() || it[0] > 0.0);
-        sums.map(Word::Sums).into_iter().chain(floor.map(|it| Word::Floor(it[0])))
+        let floor = absent.word.and_then(|it| it.floor_of(self.key)).filter(|it| sums.is_none() || *it > 0.0);
+        sums.map(Word::Sums).into_iter().chain(floor.map(Word::Floor))
     }
 
-    fn words(&self) -> &[(&'a Absent<'a>, Word<'a>)] {
+    pub fn words(&self) -> &[(&'a Absent<'a>, Word<'a>)] {
         self.words.get_or_init(|| self.absent().flat_map(|it| repeat(it).zip(self.words_of(it))).collect())
     }
 
@@ -290,8 +314,10 @@ impl<'a> Values<'a> {
         self.is_crowded(site) || self.get(site).is_some_and(|it| it.is_unseen_in(self.run))
     }
 
+    /// Floors cover only the sites that were at hand when they were lent.
     pub fn has_word(&self, site: SiteId) -> bool {
-        !self.is_crowded(site) && self.get(site).and_then(|it| self.words_of(it).next()).is_some()
+        let Some(absent) = self.get(site).filter(|_| !self.is_crowded(site)) else { return false };
+        self.words_of(absent).any(|word| matches!(word, Word::Sums(_)) || !absent.left_at_a_return)
     }
 
     pub fn is_unseen_without_a_word(&self, site: SiteId) -> bool {
@@ -325,7 +351,7 @@ impl<'a> Values<'a> {
 
     /// The tick of the finding, or that at which the last of its unseen sites was missed if that is later.
     pub fn without_them_since(&self) -> Tick {
-        self.absent().filter(|it| it.is_missing).map(|it| it.since).fold(self.tick(), Tick::max)
+        self.absent().filter(|it| it.is_missing).map(|it| it.left).fold(self.tick(), Tick::max)
     }
 
     fn has_left_during(&self, absent: &Absent<'_>, track: &Track) -> bool {
@@ -395,11 +421,9 @@ impl<'a> Values<'a> {
             for absent in &left {
                 let word = absent.word?.sums.get(self.key)?;
                 with = add_up(word.len(), [&with[..], word]);
-                without = if self.last.is_some_and(|(_, cut)| cut.covers(absent.site)) {
-                    difference(&without, word)
-                } else {
-                    without
-                };
+                if self.last.is_some_and(|(_, cut)| cut.covers(absent.site)) {
+                    without = difference(&without, word);
+                }
             }
             (self.last.is_some() || !self.lacks.former_words.is_empty()).then_some(())?;
             // A new leader has no last cut. Its words clear sites that added nothing to the failure well into the incident.
@@ -418,9 +442,30 @@ impl<'a> Values<'a> {
                     && (were_well || self.level(&without, track).max(had_others()) > Some(Level::Back)),
             )
         };
-        let left = if left.is_empty() || are_cleared() == Some(true) { &[] } else { &left[..] };
-        let full = self.crowded.0.sites.iter().filter(|_| self.crowded.1 == self.tick());
-        left.iter().map(|it| it.site).chain(full.copied()).collect()
+        let are_takers = !left.is_empty() && are_cleared() != Some(true);
+        let mut takers = Vec::from_iter(left.iter().map(|it| it.site).filter(|_| are_takers));
+        if are_takers && self.filled(track, &[]) > Some(Level::Back) {
+            takers = self.without_bystanders(track, takers);
+        }
+        takers.extend(self.crowded.0.sites.iter().filter(|_| self.crowded.1 == self.tick()));
+        takers
+    }
+
+    /// Leaves out those of some sites whose last words are harmless, unless the filled value is not back without the rest.
+    /// A word is harmless if the value is back with it, and would be if each of the sites had said the same.
+    fn without_bystanders(&self, track: &Track, sites: Vec<SiteId>) -> Vec<SiteId> {
+        let is_back_with = |word: &[i128], times: usize| {
+            let mut sums = self.sums.to_vec();
+            add_scaled(self.rule, &mut sums, word, repeat(times as f64));
+            self.level(&sums, track) == Some(Level::Back)
+        };
+        let is_harmless = |site: &SiteId| match self.get(*site).and_then(|it| self.words_of(it).next()) {
+            Some(Word::Sums(word)) => is_back_with(word, 1) && is_back_with(word, sites.len()),
+            Some(Word::Floor(floor)) => floor >= 0.0,
+            None => false,
+        };
+        let rest = Vec::from_iter(sites.iter().copied().filter(|site| !is_harmless(site)));
+        if rest.len() < sites.len() && self.filled(track, &rest) <= Some(Level::Back) { rest } else { sites }
     }
 
     /// The same for the sites that have lost some of their servers during the incident. A last word stands for all of a
@@ -454,36 +499,18 @@ impl<'a> Values<'a> {
         let has_records =
             |word: &Word<'_>| !matches!(word, Word::Sums(sums) if sums.iter().all(|sum| *sum == 0));
         let with_records = || self.words().iter().filter(|(_, word)| has_records(word)).map(|(it, _)| *it);
-        let mut sites =
-            Vec::from_iter(with_records().filter(|it| self.has_left_during(it, track)).map(|it| it.site));
-        sites.extend(track.verdicts.takers.iter().filter(|site| self.is_unseen(**site)));
+        let left = with_records().filter(|it| self.has_left_during(it, track)).map(|it| it.site);
+        let mut sites = self.without_bystanders(track, left.dedup().collect());
+        sites.extend(&track.verdicts.takers);
         sites.extend(self.lacking().take_while(|_| !self.rule.resolve_on_partial));
         if sites.is_empty() {
             sites.extend(with_records().filter(|it| !it.has_run_out).map(|it| it.site));
         }
         sites.sort_unstable();
         sites.dedup();
-        // A failure at a site whose hole has closed is a new one, unless that hole is what keeps the incident open.
-        let lacking =
-            Vec::from_iter(self.lacking().filter(|site| sites.binary_search(site).is_ok()).sorted().dedup());
-        let are_enough = !lacking.is_empty() && self.filled(track, &lacking) <= Some(Level::Back);
-        let sites = if are_enough { lacking } else { sites };
         // A new incident is judged without them, and must not be across from the start for the records of those at hand.
         let missing = Vec::from_iter(sites.iter().copied().filter(|site| !self.lacks.is_at_hand(*site)));
         let tilts = !fires_on_silence(self.rule) && self.is_across_without(track, &sites);
         if tilts && !missing.is_empty() { missing } else { sites }
-    }
-
-    /// The hole to name in place of SAFE while the last words keep a page open: that whose word is furthest across.
-    pub fn holding_hole(&self) -> Option<Reason> {
-        let excess = excess_under(&self.rule.condition);
-        let weighed = |(absent, word): &(&Absent<'_>, Word<'_>)| {
-            let (reason, mut sums) = (absent.hole.clone()?, self.sums.to_vec());
-            let Word::Sums(word) = word else { return Some((0.0, reason)) };
-            add_scaled(self.rule, &mut sums, word, absent.weights(Run::Page, false).iter().copied());
-            Some((excess(&sums)?, reason))
-                .filter(|(with, _)| Some(*with) > excess(self.sums).map(|it| it.min(0.0)))
-        };
-        Some(self.words().iter().filter_map(weighed).max_by(|a, b| a.0.total_cmp(&b.0))?.1)
     }
 }

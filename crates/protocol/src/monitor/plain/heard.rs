@@ -1,20 +1,20 @@
 //! Each site's newest sums for a rule that has no keys. They are of different ticks, so no status rests on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use safezone_rules::Rule;
 
 use super::{CompletedCut, KEY_ID, Part};
+use crate::monitor::LastWord;
 use crate::monitor::evidence::fires_on_silence;
-use crate::monitor::pages::LastWord;
 use crate::monitor::prover::Parts;
-use crate::monitor::{add_up, difference};
+use crate::monitor::{Scope, add_up, difference};
 use crate::{SiteId, Tick};
 
 #[derive(Clone, Debug)]
 struct Newest {
     part: Part,
-    /// The total of all sites' newest sums when it came.
+    /// The total of all sites' newest sums when it came, or when its site last let it stand.
     all_sites: Vec<i128>,
     /// The same, or that from when the newer sums of a site that has since left came.
     total: Vec<i128>,
@@ -27,6 +27,14 @@ struct Newest {
 impl Newest {
     fn note_total(&mut self, total: &[i128]) {
         [&mut self.all_sites, &mut self.total].into_iter().for_each(|own| own.copy_from_slice(total));
+    }
+
+    /// A site sends no sums while those stay as they are, so they were also a part of this total.
+    fn note_later_total(&mut self, later: Option<&(Tick, Vec<i128>)>) {
+        if let Some((tick, total)) = later.filter(|(tick, _)| *tick >= self.totals_tick) {
+            self.note_total(total);
+            self.totals_tick = *tick + 1;
+        }
     }
 
     fn word(&self, is_low: bool) -> LastWord {
@@ -49,6 +57,9 @@ impl Newest {
 pub(super) struct Heard {
     by_site: BTreeMap<SiteId, Newest>,
     total: Vec<i128>,
+    /// What that was after each tick that changed it, back to the last before every site at hand must have been heard.
+    totals: VecDeque<(Tick, Vec<i128>)>,
+    lease_ticks: u64,
     /// Whether the rule fires on silence.
     is_low: bool,
     last_words: Vec<(SiteId, LastWord)>,
@@ -58,11 +69,13 @@ pub(super) struct Heard {
 }
 
 impl Heard {
-    pub fn new(rule: &Rule) -> Self {
-        let (by_site, last_words, earlier) = Default::default();
+    pub fn new(rule: &Rule, lease_ticks: u64) -> Self {
+        let (by_site, totals, last_words, earlier) = Default::default();
         Self {
             by_site,
             total: vec![0; rule.condition.dims()],
+            totals,
+            lease_ticks,
             is_low: fires_on_silence(rule),
             last_words,
             earlier,
@@ -70,13 +83,19 @@ impl Heard {
         }
     }
 
-    /// The same for a rule with the same sums.
-    pub fn under(&self, rule: &Rule) -> Self {
-        let mut heard =
-            Self { earlier: self.earlier.clone(), last_words: self.last_words.clone(), ..Self::new(rule) };
-        self.by_site.iter().for_each(|(site, newest)| heard.take(*site, &newest.part));
-        heard.by_site.values_mut().for_each(|newest| newest.note_total(&heard.total));
-        heard
+    /// Goes on from that of a rule with the same sums.
+    pub fn succeed(&mut self, old: &Self) {
+        (self.earlier, self.last_words) = (old.earlier.clone(), old.last_words.clone());
+        old.by_site.iter().for_each(|(site, newest)| self.take(*site, &newest.part));
+        self.by_site.values_mut().for_each(|newest| newest.note_total(&self.total));
+        self.totals.clone_from(&old.totals);
+    }
+
+    /// This tick has ended. A site that is silent is missed within a lease, and its last report may be a lease older.
+    pub fn forget_old_totals(&mut self, ended: Tick) {
+        while self.totals.get(1).is_some_and(|(next, _)| *next + 2 * self.lease_ticks <= ended) {
+            self.totals.pop_front();
+        }
     }
 
     pub fn take(&mut self, site: SiteId, part: &Part) {
@@ -89,8 +108,11 @@ impl Heard {
         });
         let earlier = self.by_site.get_mut(&site).and_then(|old| old.earlier.clone());
         let earlier = earlier.filter(|it| part.sample.tick < it.sample.tick + self.unseen_for_ticks);
-        self.remove(site, is_outlived);
+        let whole_through = part.sample.gaps.iter().map(|gap| gap.from).max().unwrap_or_default();
+        self.remove(site, is_outlived.then_some(whole_through));
         self.total = add_up(self.total.len(), [&self.total[..], &part.sample.sums]);
+        let same = self.totals.pop_back_if(|(tick, _)| *tick >= part.sample.tick);
+        self.totals.push_back((same.map_or(part.sample.tick, |(tick, _)| tick), self.total.clone()));
         let (total, totals_tick) = (self.total.clone(), part.sample.tick + 1);
         let all_sites = total.clone();
         self.by_site.insert(site, Newest { part: part.clone(), all_sites, total, totals_tick, earlier });
@@ -102,13 +124,19 @@ impl Heard {
         of_cut.for_each(|newest| newest.note_total(&cut.total));
     }
 
-    pub fn keep_only(&mut self, present: &[SiteId]) {
-        let lost = self.by_site.keys().copied().filter(|site| present.binary_search(site).is_err());
-        Vec::from_iter(lost).into_iter().for_each(|site| self.remove(site, true));
+    pub fn keep_only_present(&mut self, scope: &Scope) {
+        let lost = self.by_site.keys().copied().filter(|site| scope.present.binary_search(site).is_err());
+        for site in Vec::from_iter(lost) {
+            let departure = scope.departure(site).or(scope.excused_departure(site));
+            self.remove(site, Some(departure.map_or(Tick(0), |it| it.heard)));
+        }
     }
 
-    pub fn remove(&mut self, site: SiteId, is_last_word: bool) {
-        let Some(newest) = self.by_site.remove(&site) else { return };
+    /// If the site's sums are its last word, they have `stood_through` some tick.
+    pub fn remove(&mut self, site: SiteId, stood_through: Option<Tick>) {
+        let Some(mut newest) = self.by_site.remove(&site) else { return };
+        let is_last_word = stood_through.is_some();
+        newest.note_later_total(stood_through.and_then(|last| self.totals.iter().rfind(|it| it.0 <= last)));
         self.total = difference(&self.total, &newest.part.sample.sums);
         self.last_words.extend(is_last_word.then(|| (site, newest.word(self.is_low))));
         for other in self.by_site.values_mut().take_while(|_| is_last_word && self.is_low) {
@@ -125,7 +153,11 @@ impl Heard {
     /// What each site's last word would be now, unless there are more than so many.
     pub fn words(&self, most: usize) -> Vec<(SiteId, LastWord)> {
         let all = self.by_site.iter().take_while(|_| self.by_site.len() <= most);
-        all.map(|(site, newest)| (*site, newest.word(self.is_low))).collect()
+        let word = |mut newest: Newest| {
+            newest.note_later_total(self.totals.front());
+            newest.word(self.is_low)
+        };
+        all.map(|(site, newest)| (*site, word(newest.clone()))).collect()
     }
 
     /// Each site's newest sums.

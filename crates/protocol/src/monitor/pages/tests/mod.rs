@@ -15,10 +15,10 @@ use itertools::iproduct;
 use safezone_rules::{Rule, RuleSet};
 
 use self::model::{Kind, LEASE, Model, Presence, SITES, Setting, Side, Site, Stage, UNSEEN_FOR, View, add};
-use super::{Absences, LastWord};
-use crate::monitor::Scope;
+use super::Absences;
 use crate::monitor::rows::Rows;
 use crate::monitor::watch::{Basis, KeySums, Watch};
+use crate::monitor::{LastWord, Scope};
 use crate::sites::Departure;
 use crate::store::{AlertState, Fleet};
 use crate::{Cut, Gap, Gaps, Inputs, LogId, Phase, Reason, SiteId, TICK_MS, Tick};

@@ -112,6 +112,7 @@ pub struct Model {
     owed: Set,
     explains: Set,
     took: Set,
+    took_and_returned: usize,
     pub awaited: Set,
 }
 
@@ -179,22 +180,6 @@ impl Model {
                 && is_fresh[nth]
         });
 
-        // Rule 6.
-        let gone = each(|nth| unseen[nth] && sites[nth].is_new && !is_at_hand[nth]);
-        let is_cleared = (0..SITES).all(|nth| !gone[nth] || has_word[nth])
-            && setting.side(add([sums_of(is_seen), sums_of(gone)])) == Some(Side::Back)
-            && view.others_before.is_some_and(|sums| setting.side(sums) > Some(Side::Back));
-        let takes = is_live && seen <= Some(Side::Back) && self.back == 0 && !is_cleared;
-        self.took = each(|nth| (self.took[nth] && (unseen[nth] || is_at_hand[nth])) || (takes && gone[nth]));
-        if count(self.took) == 0 && setting.resolves_on_partial {
-            self.took = each(|nth| self.awaited[nth] && unseen[nth] && !has_word[nth]);
-        }
-        let still_away = count(each(|nth| self.took[nth] && unseen[nth]));
-        if 2 * still_away < count(self.took) || (seen > Some(Side::Back) && self.stage == Stage::Open) {
-            (self.took, self.awaited) =
-                (Set::default(), each(|nth| self.awaited[nth] && (!unseen[nth] || has_word[nth])));
-        }
-
         // Rules 1 and 4.
         let have_halved = |nth: usize| {
             let was_in_total =
@@ -207,16 +192,50 @@ impl Model {
             unseen[nth]
                 && if is_low { is_fresh[nth] && !have_halved(nth) } else { is_fresh[nth] || self.owed[nth] }
         });
-        let filled = |without: Set| match is_low && (0..SITES).any(|nth| without[nth] && is_at_hand[nth]) {
+        let filled_by = |fills: Set, without: Set| match is_low
+            && (0..SITES).any(|nth| without[nth] && is_at_hand[nth])
+        {
             true => Some(Side::Back),
             false => setting.side(sums_of(each(|nth| (is_seen[nth] || fills[nth]) && !without[nth]))),
         };
+        let filled = |without: Set| filled_by(fills, without);
+        let without_bystanders = |set: Set| {
+            let is_back_with = |word: Sums, times: usize| {
+                setting.side(add([sums_of(is_seen), word.map(|sum| sum * times as i128)])) == Some(Side::Back)
+            };
+            let is_harmless = |word: Sums| is_back_with(word, 1) && is_back_with(word, count(set));
+            let rest = each(|nth| set[nth] && !sites[nth].sums.is_some_and(is_harmless));
+            if filled(rest) <= Some(Side::Back) { rest } else { set }
+        };
+
+        // Rule 6.
+        let gone = each(|nth| unseen[nth] && sites[nth].is_new && !is_at_hand[nth]);
+        let is_cleared = (0..SITES).all(|nth| !gone[nth] || has_word[nth])
+            && setting.side(add([sums_of(is_seen), sums_of(gone)])) == Some(Side::Back)
+            && view.others_before.is_some_and(|sums| setting.side(sums) > Some(Side::Back));
+        let takes = is_live && seen <= Some(Side::Back) && self.back == 0 && !is_cleared;
+        self.awaited = each(|nth| self.awaited[nth] && (unseen[nth] || is_at_hand[nth]));
+        let taking = if filled(Set::default()) > Some(Side::Back) { without_bystanders(gone) } else { gone };
+        self.took =
+            each(|nth| (self.took[nth] && (unseen[nth] || is_at_hand[nth])) || (takes && taking[nth]));
+        if count(self.took) == 0 && setting.resolves_on_partial {
+            self.took = each(|nth| self.awaited[nth] && unseen[nth] && !has_word[nth]);
+        }
+        let still_away = count(each(|nth| self.took[nth] && unseen[nth]));
+        self.took_and_returned += count(self.took) - still_away;
+        self.took = each(|nth| self.took[nth] && unseen[nth]);
+        if still_away < self.took_and_returned || (seen > Some(Side::Back) && self.stage == Stage::Open) {
+            (self.took, self.awaited) =
+                (Set::default(), each(|nth| self.awaited[nth] && (!unseen[nth] || has_word[nth])));
+        }
+
+        self.took_and_returned *= count(self.took).min(1);
 
         // Rule 2.
         let without = if self.stage == Stage::Held { self.awaited } else { Set::default() };
         let opens = self.stage != Stage::Open
             && count(each(|nth| self.explains[nth] && !has_word[nth])) == 0
-            && filled(without) == Some(Side::Across);
+            && filled_by(each(|nth| fills[nth] && is_fresh[nth]), without) == Some(Side::Across);
         let of_others = setting.side(sums_of(each(|nth| is_seen[nth] && !without[nth])));
         let opens = opens && (seen != Some(Side::Across) || of_others == Some(Side::Across));
         let is_across = opens && seen == Some(Side::Across);
@@ -249,10 +268,9 @@ impl Model {
             self.awaited = Set::default();
         } else if is_live && seen == Some(Side::Back) && !ends && !is_waiting {
             let lends = each(|nth| unseen[nth] && has_word[nth]);
-            self.awaited = each(|nth| {
-                (lends[nth] && self.owed[nth])
-                    || (unseen[nth] && (self.took[nth] || !setting.resolves_on_partial))
-            });
+            let owing = without_bystanders(each(|nth| lends[nth] && self.owed[nth]));
+            self.awaited =
+                each(|nth| owing[nth] || (unseen[nth] && (self.took[nth] || !setting.resolves_on_partial)));
             if count(self.awaited) == 0 {
                 self.awaited = each(|nth| lends[nth] && is_fresh[nth]);
             }
@@ -265,7 +283,11 @@ impl Model {
             Some(Side::Between) => {
                 (0..SITES).all(|nth| !without[nth] || !unseen[nth]) || filled(without) <= Some(Side::Back)
             }
-            seen => seen == Some(Side::Across) && !opens,
+            seen => {
+                seen == Some(Side::Across)
+                    && !opens
+                    && (!view.is_for_page || filled(Set::default()) > Some(Side::Back))
+            }
         };
         if (is_due && view.may_open) || (self.stage == Stage::Held && is_theirs) {
             *self = Self { stage: Stage::Open, owed: self.owed, ..Self::default() };
