@@ -137,6 +137,11 @@ impl Alert {
         Self { kind, labels, starts_at_unix_ms: since_ms, evidence, ..Self::default() }
     }
 
+    /// The same for one that follows no change.
+    pub(crate) fn in_words(kind: Kind, labels: Labels, since_ms: u64, summary: String) -> Self {
+        Self::new(kind, labels, since_ms, Evidence::in_words(summary))
+    }
+
     /// The same alert with this rule's annotations.
     pub(crate) fn worded_by(self, rule: &Rule, tables: &Tables) -> Self {
         if rule.annotations.is_empty() {

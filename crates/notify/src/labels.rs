@@ -69,11 +69,23 @@ impl Style {
         }
     }
 
+    /// The same, with another version of its rule.
+    pub fn under(&self, rule: &Rule) -> Arc<Self> {
+        let Self { fleet, generation, storm, .. } = self.clone();
+        Arc::new(Self { fleet, generation, storm, ..Self::of(rule) })
+    }
+
+    fn columns(&self) -> impl Iterator<Item = String> {
+        self.templates.values().flat_map(|text| template::columns_in(text))
+    }
+
+    pub fn reads_row(&self) -> bool {
+        self.columns().next().is_some()
+    }
+
     /// The same for a group with this row.
     pub fn with_row(self: &Arc<Self>, mut row: Row) -> Arc<Self> {
-        row.retain(|column, _| {
-            self.templates.values().any(|text| template::columns_in(text).any(|it| it == *column))
-        });
+        row.retain(|column, _| self.columns().any(|it| it == *column));
         if row.is_empty() { self.clone() } else { Arc::new(Self { row, ..Self::clone(self) }) }
     }
 
@@ -105,9 +117,9 @@ impl Style {
     }
 }
 
-/// The labels of an alert that begins now.
-pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group, row: &Row, value: Option<f64>) -> Labels {
-    Style { row: row.clone(), ..Style::of(rule) }.labels(kind, &rule.name, group, value)
+/// The labels of an alert that begins now, with no value.
+pub(crate) fn of_rule(kind: Kind, rule: &Rule, group: &Group, tables: &Tables) -> Labels {
+    Style { row: row_of(tables, rule, group), ..Style::of(rule) }.labels(kind, &rule.name, group, None)
 }
 
 /// A page's [`KEY`], as in `errors?customer=acme`.

@@ -148,10 +148,8 @@ impl Inspector {
         let new_until_ms = self.date_rules(now_ms, stored.rules.set.rules());
         let behind = stored.lineage.lost.map(|(site, _)| Reason::StoreBehind(site));
         if let Some(reason) = behind.as_ref().filter(|_| rules.is_empty()) {
-            let evidence =
-                Evidence::in_words(format!("No rule that pages is running: {}", explain(reason, &[])));
-            let alert = Alert::new(Kind::Uncertain, labels::of_kind(Kind::Uncertain), now_ms, evidence);
-            troubles.add(Trouble::seen(alert, 0));
+            let summary = format!("No rule that pages is running: {}", explain(reason, &[]));
+            troubles.add(Trouble::seen(of_fleet(now_ms, Kind::Uncertain, summary), 0));
         }
         for RuleView { name, reason, .. } in &health.view.rules {
             // A rule that fires names no reason, but the store must be mended all the same.
@@ -226,11 +224,16 @@ impl Inspector {
             .filter(|(_, it)| it.is_forgotten && now_ms < it.seen_ms + RecentInput::SPAN_MS);
         let unseen = unseen.chain(forgetful.map(|(site, _)| (*site, Kind::RecordsRejected, None)));
         let seen = of_sites.into_iter().map(|(site, kind, summary)| (site, kind, Some(summary)));
+        let is_watched = |member: &&Member| !member.retired && member.maintenance_at(now_ms).is_none();
+        let watched = |site: SiteId| stored.fleet.sites.get(site.index()).filter(is_watched);
         for (site, kind, summary) in unseen.chain(seen) {
-            let is_watched = |member: &&Member| !member.retired && member.maintenance_at(now_ms).is_none();
-            let Some(member) = stored.fleet.sites.get(site.index()).filter(is_watched) else { continue };
-            let evidence = Evidence::in_words(summary.clone().unwrap_or_default());
-            let alert = Alert::new(kind, labels::of_site(kind, member), now_ms, evidence);
+            let Some(member) = watched(site) else { continue };
+            let alert = Alert::in_words(
+                kind,
+                labels::of_site(kind, member),
+                now_ms,
+                summary.clone().unwrap_or_default(),
+            );
             troubles.add(match kind {
                 _ if summary.is_none() => Trouble::hidden(alert),
                 // Every site that runs the lost rules is missing, and none is at fault. Tickets that are open stay so.
@@ -240,10 +243,7 @@ impl Inspector {
             });
         }
         for source in &health.lagging_sources {
-            let is_watched = |member: &&Member| member.maintenance_at(now_ms).is_none();
-            let Some(member) = stored.fleet.sites.get(source.site.index()).filter(is_watched) else {
-                continue;
-            };
+            let Some(member) = watched(source.site) else { continue };
             let alert = of_source(now_ms, member, source);
             troubles.add(match troubles.absent_sites.contains(&source.site) {
                 true => Trouble::hidden(alert),
@@ -251,9 +251,7 @@ impl Inspector {
             });
         }
         if let Some(summary) = health.too_far_apart.clone() {
-            let (kind, evidence) = (Kind::TooFarApart, Evidence::in_words(summary));
-            troubles
-                .add(Trouble::seen(Alert::new(kind, labels::of_kind(kind), now_ms, evidence), MEASURING_MS));
+            troubles.add(Trouble::seen(of_fleet(now_ms, Kind::TooFarApart, summary), MEASURING_MS));
         }
         troubles
     }
@@ -327,6 +325,17 @@ impl Inspector {
     }
 }
 
+fn of_fleet(now_ms: u64, kind: Kind, summary: String) -> Alert {
+    Alert::in_words(kind, labels::of_kind(kind), now_ms, summary)
+}
+
+fn ticket(now_ms: u64, kind: Kind, rule: &Rule, summary: String) -> Alert {
+    let (evidence, tables) =
+        (Evidence { filter: filter_of(rule), ..Evidence::in_words(summary) }, Tables::default());
+    Alert::new(kind, labels::of_rule(kind, rule, &Group::default(), &tables), now_ms, evidence)
+        .worded_by(rule, &tables)
+}
+
 fn of_source(now_ms: u64, site: &Member, source: &LaggingSource) -> Alert {
     let effect = match source.is_awaited {
         true => "Its rules are not SAFE until it is back, or `safezone sources retire` has retired it",
@@ -337,7 +346,7 @@ fn of_source(now_ms: u64, site: &Member, source: &LaggingSource) -> Alert {
         source.name, site.name
     );
     let labels = labels::of_site(Kind::SourceLagging, site).with("source", Some(&source.name));
-    Alert::new(Kind::SourceLagging, labels, now_ms, Evidence::in_words(summary))
+    Alert::in_words(Kind::SourceLagging, labels, now_ms, summary)
 }
 
 /// The trouble of a receiver that has failed to take some pages.
@@ -345,9 +354,8 @@ pub(crate) fn of_destination(now_ms: u64, destination: &str) -> Trouble {
     let summary = format!(
         "The {destination} has not taken some pages, which are still being tried. The leader's log says why"
     );
-    let (kind, evidence) = (Kind::PagesUndelivered, Evidence::in_words(summary));
-    let labels = labels::of_kind(kind).with("destination", Some(destination));
-    Trouble::seen(Alert::new(kind, labels, now_ms, evidence), UNDELIVERED_MS)
+    let labels = labels::of_kind(Kind::PagesUndelivered).with("destination", Some(destination));
+    Trouble::seen(Alert::in_words(Kind::PagesUndelivered, labels, now_ms, summary), UNDELIVERED_MS)
 }
 
 /// The leader has already waited for a lease.
@@ -358,17 +366,14 @@ fn unconfirmed(now_ms: u64, rule: &Rule, unseen: &[String]) -> Alert {
          It pages once that input is back, or once `unseen_for` has run out",
         rule.name
     );
-    let labels = labels::of_rule(Kind::Unconfirmed, rule, &Group::default(), &BTreeMap::new(), None);
-    let evidence = Evidence { filter: filter_of(rule), ..Evidence::in_words(summary) };
-    Alert::new(Kind::Unconfirmed, labels, now_ms, evidence).worded_by(rule, &Tables::default())
+    ticket(now_ms, Kind::Unconfirmed, rule, summary)
 }
 
 fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trouble {
     let state =
         if matches!(reason, Reason::StoreBehind(_)) { "UNCERTAIN unless it fires" } else { "UNCERTAIN" };
-    let summary = format!("{} is {state}: {explanation}", rule.name);
-    let evidence =
-        Evidence { status: Some("UNCERTAIN".into()), filter: filter_of(rule), ..Evidence::in_words(summary) };
+    let mut alert = ticket(now_ms, Kind::Uncertain, rule, format!("{} is {state}: {explanation}", rule.name));
+    alert.evidence.status = Some("UNCERTAIN".into());
     let seen = match *reason {
         // A store that is behind does not mend by itself.
         Reason::StoreBehind(_) => (Cause::Lasting, 0),
@@ -379,7 +384,5 @@ fn of_rule(now_ms: u64, rule: &Rule, reason: &Reason, explanation: &str) -> Trou
         }
         _ => (Cause::Lasting, rule.uncertain_for_ms),
     };
-    let labels = labels::of_rule(Kind::Uncertain, rule, &Group::default(), &BTreeMap::new(), None);
-    let alert = Alert::new(Kind::Uncertain, labels, now_ms, evidence).worded_by(rule, &Tables::default());
     Trouble { alert, seen: Some(seen), may_hide_causes: false }
 }

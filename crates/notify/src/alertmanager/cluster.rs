@@ -3,19 +3,19 @@
 //! A replica copies a group's alerts, waits 15 s for each earlier peer, and only then compares the copy with the group's last
 //! notification. If the group has changed meanwhile, it notifies of what is no longer true, and with prompt routes it always
 //! holds such a copy. So while an earlier peer is at work, a replica is sent an alert that inhibits the fleet's others there.
-//! It still gets them all, and has them at hand when it takes over.
+//! It still gets them all, and has them at hand when it takes over. A copy from before that, or from the moment at which a
+//! reload has emptied its inhibitions, cannot be taken back. So the resolutions of those pages wait until it has been compared.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Mutex, PoisonError};
 
-use reqwest::header::HeaderMap;
 use safezone_net::now;
-use tokio::time::sleep;
 
+use super::Informer;
 use super::body::standby_body;
 use super::status::{Status, notifications};
-use super::{Informer, TIMEOUT};
 use crate::Source;
+use crate::paging::REPEAT_MS;
 
 /// The default of Alertmanager's `--cluster.peer-timeout`.
 pub(super) const PEER_TIMEOUT_MS: u64 = 15_000;
@@ -43,6 +43,7 @@ pub(super) struct Roster(Mutex<HashMap<String, Option<u64>>>);
 pub(super) struct Vigil {
     last_sign_ms: Option<u64>,
     answers_since: u64,
+    was_notifying: bool,
 }
 
 impl Vigil {
@@ -84,6 +85,8 @@ pub(super) struct Deliveries {
     relieved_until_ms: u64,
     /// The last few times at which it was asked, each with how many it had delivered.
     counts: VecDeque<(u64, f64)>,
+    /// When it had last loaded its configuration.
+    loaded_at: Option<f64>,
 }
 
 impl Deliveries {
@@ -154,11 +157,11 @@ impl<S: Source> Informer<'_, S> {
         });
         let Some(name) = &status.name else { return role };
         if status.can_stand_by && role != Role::Undecided {
-            let session = self.session;
-            let body = standby_body(role == Role::StandsBy, &session.links(), &session.fleet, now().unix_ms);
-            self.to
-                .post(body, HeaderMap::new(), TIMEOUT, &session.fence, async { sleep(TIMEOUT).await })
-                .await;
+            let (links, fleet) = (self.session.links(), &self.session.fleet);
+            self.post(standby_body(role == Role::StandsBy, &links, fleet, now().unix_ms)).await;
+            if std::mem::replace(&mut vigil.was_notifying, role == Role::Notifies) && role == Role::StandsBy {
+                self.note_copy(status.wait_ms());
+            }
         } else if role == Role::StandsBy {
             self.lacks_inhibition.call_once(|| {
                 tracing::warn!(
@@ -173,13 +176,24 @@ impl<S: Source> Informer<'_, S> {
         role
     }
 
+    fn note_copy(&self, wait_ms: u64) {
+        self.session.quietly(|paging| paging.feed().note_copy(self.nth, self.now_ms() + wait_ms + REPEAT_MS));
+    }
+
     /// A replica is at work only for as long as it shows that it is.
     async fn note_work(&self, name: &str, wait_ms: u64, deliveries: &mut Deliveries) {
         let now_ms = self.now_ms();
         let counts = notifications(self.to).await;
-        // A copy can get past the inhibition as a replica steps back or reloads. Its resolution does not, so a peer sends that.
+        let is_silent = self.with_replica(|replica| replica.duty.is_silent);
+        let loaded_at = counts.and_then(|it| it.loaded_at);
+        if loaded_at.is_some_and(|at| deliveries.loaded_at.replace(at).is_some_and(|last| last != at))
+            && is_silent
+        {
+            self.note_copy(wait_ms);
+        }
+        // A resolution can have left before the copy was known of. It is inhibited here, so a peer sends it again.
         if let Some(since_ms) = counts.and_then(|it| deliveries.note_delivered(now_ms, it.delivered))
-            && self.with_replica(|replica| replica.duty.is_silent)
+            && is_silent
         {
             let copied_ms = since_ms.saturating_sub(wait_ms + STUCK_MS);
             self.session.quietly(|paging| paging.feed().repeat_resolutions_since(copied_ms));

@@ -1,10 +1,9 @@
 //! An alert as Alertmanager lists it.
 
-use std::time::UNIX_EPOCH;
-
 use safezone_protocol::Epoch;
 use serde::Deserialize;
 
+use super::status::{parse_time, unix_ms};
 use crate::Labels;
 use crate::labels::{FLEET, INCIDENT};
 
@@ -33,9 +32,7 @@ impl Held {
 
     /// Rounded up, and 0 if it cannot be read.
     pub fn started_ms(&self) -> u64 {
-        let since =
-            humantime::parse_rfc3339(&self.starts_at).ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        u64::try_from(since.unwrap_or_default().as_nanos().div_ceil(1_000_000)).unwrap_or(0)
+        parse_time(&self.starts_at).map_or(0, unix_ms)
     }
 
     /// The end that it is resolved with. Alertmanager ignores an earlier end that its own clock has yet to reach, and refuses

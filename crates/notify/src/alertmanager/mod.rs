@@ -101,6 +101,12 @@ impl<S: Source> Informer<'_, S> {
         self.session.quietly(|paging| work(paging.feed().replica(self.nth)))
     }
 
+    async fn post(&self, body: Vec<u8>) -> Outcome {
+        self.to
+            .post(body, HeaderMap::new(), TIMEOUT, &self.session.fence, async { sleep(TIMEOUT).await })
+            .await
+    }
+
     /// Sends one request at a time.
     async fn keep_sending(&self, mut listings: mpsc::Receiver<Listed>) {
         let (session, mut paging) = (self.session, self.session.paging.subscribe());
@@ -120,7 +126,7 @@ impl<S: Source> Informer<'_, S> {
             let (over, began) = (strays.split_off(strays.len().saturating_sub(room)), Instant::now());
             let storms = session.storms_of(alerts.iter());
             self.reword_storms(&alerts, &storms, &mut storm_sizes);
-            match send(self.to, session, &alerts, &over, &storms).await {
+            match self.send(&alerts, &over, &storms).await {
                 Ok(refusals) => {
                     let (refused, taken): (Vec<Item>, Vec<Item>) =
                         items.into_iter().enumerate().partition_map(|(nth, item)| {
@@ -199,49 +205,54 @@ impl<S: Source> Informer<'_, S> {
         }
         (strays, if has_watchdog { session.paging.borrow().unlisted(&listing) } else { 0 })
     }
-}
 
-/// Sends alerts, and gives the places of those in requests that were refused.
-/// It fails if Alertmanager takes nothing just now.
-///
-/// A request that is refused for one alert in it must not be sent for ever, or it would hold up all the rest. So it is
-/// split until each part is of one rule. Alertmanager then keeps those of a part's alerts that are valid, but a proxy in
-/// front of it does not, so such a part is split further as long as that takes few requests.
-async fn send(
-    to: &Destination,
-    session: &Session<'_, impl Source>,
-    alerts: &[Arc<Alert>],
-    forgotten: &[Held],
-    storms: &Storms,
-) -> Result<HashSet<usize>, Outcome> {
-    const TOO_LARGE: u16 = 413;
-    /// Enough to single out two alerts in a full request.
-    const SPLITS_MAX: usize = 20;
-    let post = |alerts: &[Arc<Alert>], forgotten: &[Held]| {
-        let body = body(alerts, forgotten, storms, &session.links(), &session.fleet, now().unix_ms);
-        to.post(body, HeaderMap::new(), TIMEOUT, &session.fence, async { sleep(TIMEOUT).await })
-    };
-    match post(alerts, forgotten).await {
-        Outcome::Taken => return Ok(HashSet::new()),
-        Outcome::Refused(400..500) if post(&[], &[]).await == Outcome::Taken => {}
-        outcome => return Err(outcome),
-    }
-    let by_rule = Vec::from_iter((0..alerts.len()).sorted_by_key(|nth| alerts[*nth].rule()));
-    let (mut parts, mut refused, mut splits) = (vec![&by_rule[..]], HashSet::new(), 0);
-    while let Some(part) = parts.pop() {
-        let is_mixed = !part.iter().map(|nth| alerts[*nth].rule()).all_equal();
-        match post(&Vec::from_iter(part.iter().map(|nth| alerts[*nth].clone())), &[]).await {
-            Outcome::Taken => {}
-            Outcome::Refused(status)
-                if part.len() > 1 && (is_mixed || status == TOO_LARGE || splits < SPLITS_MAX) =>
-            {
-                splits += usize::from(!is_mixed);
-                let (first, second) = part.split_at(part.len() / 2);
-                parts.extend([second, first]);
-            }
-            Outcome::Refused(_) => refused.extend(part),
-            outcome @ (Outcome::Unavailable | Outcome::TimedOut) => return Err(outcome),
+    /// Sends alerts, and gives the places of those in requests that were refused.
+    /// It fails if Alertmanager takes nothing just now.
+    ///
+    /// A request that is refused for one alert in it must not be sent for ever, or it would hold up all the rest. So it is
+    /// split until each part is of one rule. Alertmanager then keeps those of a part's alerts that are valid, but a proxy in
+    /// front of it does not, so such a part is split further as long as that takes few requests.
+    async fn send(
+        &self,
+        alerts: &[Arc<Alert>],
+        forgotten: &[Held],
+        storms: &Storms,
+    ) -> Result<HashSet<usize>, Outcome> {
+        const TOO_LARGE: u16 = 413;
+        /// Enough to single out two alerts in a full request.
+        const SPLITS_MAX: usize = 20;
+        let post = |alerts: &[Arc<Alert>], forgotten: &[Held]| {
+            self.post(body(
+                alerts,
+                forgotten,
+                storms,
+                &self.session.links(),
+                &self.session.fleet,
+                now().unix_ms,
+            ))
+        };
+        match post(alerts, forgotten).await {
+            Outcome::Taken => return Ok(HashSet::new()),
+            Outcome::Refused(400..500) if post(&[], &[]).await == Outcome::Taken => {}
+            outcome => return Err(outcome),
         }
+        let by_rule = Vec::from_iter((0..alerts.len()).sorted_by_key(|nth| alerts[*nth].rule()));
+        let (mut parts, mut refused, mut splits) = (vec![&by_rule[..]], HashSet::new(), 0);
+        while let Some(part) = parts.pop() {
+            let is_mixed = !part.iter().map(|nth| alerts[*nth].rule()).all_equal();
+            match post(&Vec::from_iter(part.iter().map(|nth| alerts[*nth].clone())), &[]).await {
+                Outcome::Taken => {}
+                Outcome::Refused(status)
+                    if part.len() > 1 && (is_mixed || status == TOO_LARGE || splits < SPLITS_MAX) =>
+                {
+                    splits += usize::from(!is_mixed);
+                    let (first, second) = part.split_at(part.len() / 2);
+                    parts.extend([second, first]);
+                }
+                Outcome::Refused(_) => refused.extend(part),
+                outcome @ (Outcome::Unavailable | Outcome::TimedOut) => return Err(outcome),
+            }
+        }
+        Ok(refused)
     }
-    Ok(refused)
 }

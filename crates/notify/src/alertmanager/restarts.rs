@@ -3,14 +3,14 @@
 //! A resolution that it had taken and not yet notified is lost, and would leave on-call with an open page. The same
 //! goes for one that it took while it [stood by](super::cluster), so the end of that is mended like a restart.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use safezone_net::now;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cluster::{Deliveries, PEER_TIMEOUT_MS, Role, Vigil};
-use super::status::Status;
+use super::status::{Status, unix_ms};
 use super::{ASK_EVERY, Informer, RETRY};
 use crate::Source;
 use crate::notes::read;
@@ -95,8 +95,4 @@ impl<S: Source> Informer<'_, S> {
             unchanged => unchanged,
         }
     }
-}
-
-fn unix_ms(time: SystemTime) -> u64 {
-    u64::try_from(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()).unwrap_or(u64::MAX)
 }

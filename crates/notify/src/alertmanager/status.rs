@@ -1,6 +1,6 @@
 //! What a replica of Alertmanager says of itself.
 
-use std::time::{Duration, SystemTime};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
 
@@ -42,6 +42,8 @@ impl Status {
 pub(super) struct Notifications {
     pub delivered: f64,
     pub undelivered: f64,
+    /// When it last loaded its configuration, in Unix seconds.
+    pub loaded_at: Option<f64>,
 }
 
 pub(super) async fn notifications(to: &Destination) -> Option<Notifications> {
@@ -52,19 +54,20 @@ pub(super) async fn notifications(to: &Destination) -> Option<Notifications> {
     };
     let requests = total("alertmanager_notification_requests_total")?;
     let delivered = requests - total("alertmanager_notification_requests_failed_total")?;
-    Some(Notifications { delivered, undelivered: total("alertmanager_notifications_total")? - delivered })
+    let undelivered = total("alertmanager_notifications_total")? - delivered;
+    let loaded_at = total("alertmanager_config_last_reload_success_timestamp_seconds");
+    Some(Notifications { delivered, undelivered, loaded_at })
 }
 
-/// Alertmanager gives this time in its host's zone, as in `2027-01-06T06:44:50.095+01:00`.
-fn parse_time(text: &str) -> Option<SystemTime> {
-    if text.ends_with('Z') {
-        return humantime::parse_rfc3339(text).ok();
-    }
-    let (local, zone) = text.split_at_checked(text.len().checked_sub("+01:00".len())?)?;
-    let local = humantime::parse_rfc3339(&format!("{local}Z")).ok()?;
-    let (hours, minutes) = zone.strip_prefix(['+', '-'])?.split_once(':')?;
-    let offset = Duration::from_secs(3600 * hours.parse::<u64>().ok()? + 60 * minutes.parse::<u64>().ok()?);
-    if zone.starts_with('+') { local.checked_sub(offset) } else { local.checked_add(offset) }
+/// Alertmanager may give a time in its host's zone, as in `2027-01-06T06:44:50.095+01:00`.
+pub(super) fn parse_time(text: &str) -> Option<SystemTime> {
+    Some(UNIX_EPOCH + text.parse::<jiff::Timestamp>().ok()?.as_duration().unsigned_abs())
+}
+
+/// Rounded up.
+pub(super) fn unix_ms(time: SystemTime) -> u64 {
+    u64::try_from(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().div_ceil(1_000_000))
+        .unwrap_or(0)
 }
 
 #[cfg(test)]

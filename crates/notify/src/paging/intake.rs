@@ -196,6 +196,7 @@ fn take(book: &mut Book, rule: &str, finding: &Finding) -> Option<Id> {
     let page = Page {
         subject: change.digest(),
         since: epoch,
+        rules_version: change.like().rules_version,
         rank: Rank::new(class, started_at_unix_ms, weight),
         text: Text::Styled(style.with_row(row)),
         found: Some(finding.clone()),
@@ -229,12 +230,14 @@ fn check(book: &mut Book, now_ms: u64, name: &str, ids: &mut Range<Id>, most: us
         let incident = row.and_then(|row| row.incident());
         let alert = || AlertId { rule: name.to_owned(), group: page.group() };
         let is_grouped_so = |rule: &Rule| page.group().labels().map(|(name, _)| name).eq(&rule.by_names);
-        let words = if id < began.0 {
+        // The store had this page's rule, so an edit has taken that away, unless a later one was lost and may be put back.
+        let is_edited_away = !rule.is_some_and(is_grouped_so) && book.stored.is_confirmed();
+        let words = if id < began.0 && !is_edited_away {
             let words = || format!("The store was restored, and {} does not fire", alert());
             book.stored.may_end_older_page(&alert()).then(words)
         } else if rule.is_none() {
             Some(format!("{name} was removed"))
-        } else if incident.is_some_and(|it| it.id.0 == id || page.has_no_incident()) {
+        } else if id >= began.0 && incident.is_some_and(|it| it.id.0 == id || page.has_no_incident()) {
             None
         } else if !rule.is_some_and(is_grouped_so) {
             Some(format!("{name} is now grouped by something else"))

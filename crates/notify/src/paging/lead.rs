@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use reqwest::Url;
 use safezone_protocol::{Epoch, Now, Term};
+use safezone_rules::RuleSet;
 
 use super::book::{ALERTMANAGER, Book};
 use super::feed::{Feed, Item};
@@ -74,10 +75,12 @@ impl Lead {
 
 impl PagingState {
     /// Begins to lead, from the newest notes. It must have taken in every change of earlier terms.
-    pub(crate) fn take_over(&mut self, takeover: Takeover) {
+    /// `rules_of` gives an earlier version of the rules.
+    pub(crate) fn take_over(&mut self, takeover: Takeover, rules_of: impl Fn(u64) -> Option<RuleSet>) {
         let Takeover { term, first_term, now_ms, webhooks, alertmanagers } = takeover;
         let (book, notes) = (&mut self.book, self.notes.clone().unwrap_or_default());
         let Notes { cells, writing } = &notes;
+        self.notes.iter().for_each(|it| it.cells.undo_edits(book, &rules_of));
         let lost = notes.fill(book, now_ms);
         self.intake.check_all(book, cells.through.max(Epoch::start_of(term)));
         self.tickets = Tickets::inherit(writing.waits.clone());

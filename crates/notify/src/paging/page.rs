@@ -154,6 +154,8 @@ pub(crate) struct Page {
     pub(super) subject: Subject,
     /// The last change when it was first known here.
     pub(super) since: Epoch,
+    /// The version of the rules that its first change names, or 0.
+    pub(super) rules_version: u64,
     pub(super) rank: Rank,
     pub(super) text: Text,
     /// The last finding that was across, and any later change that did not end it.
@@ -166,7 +168,8 @@ impl Page {
     pub(super) fn written(alert: Arc<Alert>, group: Group, subject: Subject) -> Self {
         let class = if alert.kind == Kind::Crossing { Class::Few } else { Class::Ticket };
         let (since, rank) = (alert.evidence.epoch, Rank::new(class, alert.starts_at_unix_ms, alert.damage()));
-        Self { subject, since, rank, text: Text::Written(alert, group), found: None, later: None, end: None }
+        let text = Text::Written(alert, group);
+        Self { subject, since, rules_version: 0, rank, text, found: None, later: None, end: None }
     }
 
     pub(super) fn as_written(&self) -> Option<&Arc<Alert>> {
@@ -198,6 +201,12 @@ impl Page {
                 style.labels(Kind::Crossing, rule, &self.group(), value).with(INCIDENT, Some(&id.to_string()))
             }
         }
+    }
+
+    /// Whether the store alone has its labels. That keeps the rules which a change names, and no earlier row of a table.
+    pub(super) fn has_stored_labels(&self, stored: &Stored) -> bool {
+        self.rules_version == stored.rules.version
+            && matches!(&self.text, Text::Styled(it) if !it.reads_row())
     }
 
     pub(super) fn is_listed_as(&self, rule: &str, id: Id, listed: &Labels) -> bool {

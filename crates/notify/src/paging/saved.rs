@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use safezone_protocol::{Epoch, Group, Term};
+use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
 use super::book::{ALERTMANAGER, Book, Receiver};
@@ -15,10 +16,10 @@ use super::page::{Class, End, FIRST_TICKET, Id, Ids, Page, Rank, Subject, Text, 
 use super::shelf::{Account, Event, Shelf};
 use super::tickets::SavedWait;
 use crate::addresses::Address;
-use crate::labels::Style;
+use crate::labels::{self, Style};
 use crate::{Alert, Evidence};
 
-/// A page whose id is within so many epochs after a note may leave without waiting for the next.
+/// A page whose id is within so many epochs after a note may leave without waiting for the next, if the store has its labels.
 const UNSAVED_EPOCHS: u64 = 5000;
 
 /// The term of the leader that made a note, and how many it had made.
@@ -112,12 +113,20 @@ impl Cells {
     }
 
     /// Whether an event may leave for a webhook, since a leader that takes over from this note allows for that.
-    pub(super) fn lets_leave(&self, rule: &str, receiver: &str, Event { id, is_end }: Event) -> bool {
+    pub(super) fn lets_leave(
+        &self,
+        book: &Book,
+        rule: &str,
+        receiver: &str,
+        Event { id, is_end }: Event,
+    ) -> bool {
         if is_end {
             // It would otherwise take a ticket for open, and not open it again.
             return id < FIRST_TICKET || self.rules.get(rule).is_some_and(|it| it.ended.contains(id));
         }
-        self.unsaved().contains(&id) || self.account(rule, receiver).is_some_and(|it| it.tried.contains(id))
+        let has_labels = || book.shelves[rule].get(id).is_some_and(|it| it.has_stored_labels(&book.stored));
+        (self.unsaved().contains(&id) && has_labels())
+            || self.account(rule, receiver).is_some_and(|it| it.tried.contains(id))
     }
 
     fn unsaved(&self) -> std::ops::RangeInclusive<Id> {
@@ -139,9 +148,27 @@ impl Cells {
             shelf.lapse(&unlisted);
             for SavedStyle(style, ids) in &saved.styles {
                 for id in shelf.styles.get(style).map_or_else(|| ids.clone(), |same| ids - same) {
-                    if let Some(page) = shelf.get(id).filter(|it| it.found.is_some()) {
-                        shelf.add(id, Page { text: Text::Styled(style.clone()), ..page.clone() });
-                    }
+                    shelf.restyle(id, style.clone());
+                }
+            }
+        }
+    }
+
+    /// Gives the pages that may have left ahead of this note the labels of the rules under which they opened.
+    pub(super) fn undo_edits(&self, book: &mut Book, rules_of: impl Fn(u64) -> Option<RuleSet>) {
+        let (mut versions, stored) = (BTreeMap::new(), &book.stored);
+        for (name, shelf) in &mut book.shelves {
+            for id in (&shelf.open | &shelf.ended).into_iter().skip_while(|id| *id <= self.through.0) {
+                if let Some(page @ &Page { rules_version, text: Text::Styled(ref style), .. }) = shelf.get(id)
+                    && rules_version != stored.rules.version
+                    && let Some(rules) =
+                        versions.entry(rules_version).or_insert_with(|| rules_of(rules_version))
+                    && let Some(rule) = rules.rules().iter().find(|it| it.name == *name)
+                {
+                    shelf.restyle(
+                        id,
+                        style.under(rule).with_row(labels::row_of(&stored.tables, rule, &page.group())),
+                    );
                 }
             }
         }

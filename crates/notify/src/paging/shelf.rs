@@ -162,6 +162,13 @@ impl Shelf {
         self.version += 1;
     }
 
+    /// Gives a page that is made from changes other labels.
+    pub fn restyle(&mut self, id: Id, style: Arc<Style>) {
+        if let Some(page) = self.get(id).filter(|it| it.found.is_some()) {
+            self.add(id, Page { text: Text::Styled(style), ..page.clone() });
+        }
+    }
+
     pub fn end(&mut self, id: Id, end: End) {
         let Some(page) = self.get_mut(id) else { return };
         let rank = page.end.insert(Box::new(end)).rank;

@@ -31,11 +31,10 @@ fn open_one(book: &Book, rule: &str, kind: Kind, receiver: &str) -> Option<Id> {
 /// It has its rule's labels, so that it is routed as the pages that it stands for.
 fn open(book: &mut Book, now_ms: u64, rule: &str, kind: Kind, receiver: &str, words: String) -> Id {
     let labels = match book.rule(rule) {
-        Some(rule) => labels::of_rule(kind, rule, &Group::default(), &Default::default(), None),
+        Some(rule) => labels::of_rule(kind, rule, &Group::default(), &Default::default()),
         None => labels::of_kind(kind).with("rule", Some(rule).filter(|it| !it.is_empty())),
     };
-    let alert = Alert::new(kind, labels, now_ms, Evidence::in_words(words));
-    book.write(alert, subject(kind, receiver), &[receiver.to_owned()])
+    book.write(Alert::in_words(kind, labels, now_ms, words), subject(kind, receiver), &[receiver.to_owned()])
 }
 
 /// How many of these pages a rule is to give up now, if it may keep so many `times` its usual number.

@@ -31,10 +31,10 @@ impl PagingState {
     /// Begins on the listing that a replica is about to be asked for.
     pub(crate) fn begin_listing(&self, replica: usize) -> Listing {
         let written = self.book.shelves.values().flat_map(|shelf| {
-            shelf
-                .written
-                .iter()
-                .filter_map(|id| Some((shelf.get(id)?.as_written()?.labels_in_alertmanager(), id)))
+            // A webhook's summary has the same labels as Alertmanager's own, which so comes last.
+            let own = shelf.accounts.get(ALERTMANAGER).map(|it| &it.unsettled & &shelf.written);
+            let ids = shelf.written.iter().chain(own.unwrap_or_default());
+            ids.filter_map(|id| Some((shelf.get(id)?.as_written()?.labels_in_alertmanager(), id)))
         });
         Listing {
             replica,
@@ -95,13 +95,7 @@ impl PagingState {
         // An earlier release sent no id, and two fleets can have one name. So only all the labels together show that it is ours.
         let AlertId { rule, group } = self.alert_of(held)?;
         let (rule, name) = (self.book.rule(&rule)?, held.labels.get(FLEET));
-        let own = labels::of_rule(
-            Kind::Crossing,
-            rule,
-            &group,
-            &labels::row_of(&self.book.stored.tables, rule, &group),
-            None,
-        );
+        let own = labels::of_rule(Kind::Crossing, rule, &group, &self.book.stored.tables);
         (name == self.book.fleet.as_deref() && own == held.labels.without(FLEET).without(INCIDENT))
             .then_some(Epoch(0))
     }

@@ -46,6 +46,8 @@ pub(crate) struct Feed {
     took_over_unix_ms: u64,
     /// By rule, the pages that are not repeated until a backup would have shown.
     doubted: BTreeMap<String, Ids>,
+    /// Until when a replica that stands by may yet notify of these pages, by rule. Resolved sooner, they would page again.
+    copied: Option<(u64, BTreeMap<String, Ids>)>,
 }
 
 impl Feed {
@@ -91,6 +93,7 @@ impl Feed {
         saved: Option<&Cells>,
     ) -> Option<Vec<Item>> {
         self.doubted.retain(|_, _| now_ms < BACKUP_SHOWS_MS);
+        self.copied.take_if(|(until_ms, _)| now_ms >= *until_ms);
         let (began, mut wanted) = (book.generation().0, BTreeMap::new());
         for (rule, shelf) in &mut book.shelves {
             let Some(account) = shelf.accounts.get(ALERTMANAGER) else { continue };
@@ -103,7 +106,9 @@ impl Feed {
                 lane.doubted = self.doubted.get(rule).cloned().unwrap_or_default();
             }
             let heard = saved.and_then(|it| it.account(rule, ALERTMANAGER)).map(Account::heard);
-            let resolved = (heard.unwrap_or_default() & account.heard() & &shelf.ended) | &account.remembered;
+            let copied = self.copied.as_ref().and_then(|(_, pages)| pages.get(rule).cloned());
+            let ended = &shelf.ended - copied.unwrap_or_default();
+            let resolved = (heard.unwrap_or_default() & account.heard() & ended) | &account.remembered;
             let overdue = self.showing.get_mut(rule).map(|showing| {
                 showing.overdue &= &account.unsettled;
                 showing.overdue.clone()
@@ -145,6 +150,13 @@ impl Feed {
             self.showing.values_mut().for_each(|showing| (showing.ids, showing.due) = Default::default());
         }
         self.replicas[nth].note_restart();
+    }
+
+    /// A replica has a copy of what fires that got past its inhibition, and holds that until then. No other copy prolongs
+    /// the wait for one, or a replica that keeps reloading would hold up every resolution.
+    pub fn note_copy(&mut self, nth: usize, until_ms: u64) {
+        let fired = self.replicas[nth].lanes.iter().map(|(rule, it)| (rule.clone(), it.fired.clone()));
+        self.copied.get_or_insert((until_ms, fired.collect()));
     }
 
     /// Has the replicas that notify take once more the resolutions that they have taken since then.

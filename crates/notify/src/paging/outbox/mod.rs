@@ -137,7 +137,7 @@ impl Outbox {
             let account = &shelf.accounts[&self.receiver];
             lane.refresh(shelf, account);
             let may_leave = |subject: Subject, event: Event| {
-                let is_saved = notes.iter().all(|note| note.lets_leave(&rule, &self.receiver, event));
+                let is_saved = notes.iter().all(|note| note.lets_leave(book, &rule, &self.receiver, event));
                 self.needs_note |= !is_saved;
                 self.is_draining |= is_saved && at_work > 0 && shelf.order(event).0 > self.epoch;
                 let may_be_undone = self.given_up.iter().any(|it| it.0 == subject && it.1 != event);

@@ -24,9 +24,7 @@ fn a_takeover_or_a_restart_of_every_coordinator_repeats_nothing() {
     world.assert_right(&BTreeSet::new());
 }
 
-/// See journal/bugs/relabelled-page-stays-open-at-a-webhook.md.
 #[test]
-#[should_panic(expected = "at the webhook")]
 fn a_page_that_is_relabelled_just_before_every_coordinator_dies_leaves_no_copy_open_at_a_webhook() {
     let mut world = World::new();
     (world.saves_notes, world.alertmanager) = (false, always(DOWN));
@@ -36,6 +34,76 @@ fn a_page_that_is_relabelled_just_before_every_coordinator_dies_leaves_no_copy_o
     world.restart_all();
     world.settle();
     world.assert_right(&Default::default());
+}
+
+#[test]
+fn a_page_keeps_the_labels_of_its_own_rules_through_edits_that_no_note_has_seen() {
+    let mut world = World::new();
+    world.saves_notes = false;
+    for (nth, labels) in ["team = 'second'", "team = 'third'"].into_iter().enumerate() {
+        world.turn("keyed", nth..nth + 1);
+        world.run(1500);
+        world.relabel(labels);
+    }
+    assert_eq!(world.told(), ["+keyed 0", "+keyed 1"], "a page has waited for its note");
+    world.turn("keyed", 2..3);
+    world.restart_all();
+    world.settle();
+    let teams = world.heard.iter().map(|it| (&it.alert.labels["key"], &it.alert.labels["team"]));
+    assert_eq!(teams.sorted().dedup().collect_vec(), [("0", "first"), ("1", "second"), ("2", "third")]);
+    world.assert_right(&Default::default());
+}
+
+#[test]
+fn a_page_whose_labels_read_its_row_leaves_for_a_webhook_only_once_a_note_has_those() {
+    let mut world = World::new();
+    world.edit("labels = { team = 'first' }", "table = 'keys', labels = { team = '{{ $row.owner }}' }");
+    world.run(100);
+    world.saves_notes = false;
+    world.turn("keyed", 0..1);
+    world.turn("other", 0..1);
+    world.run(1000);
+    assert_eq!(world.told(), ["+other 0"]);
+    world.saves_notes = true;
+    world.run(50);
+    assert_eq!(world.told(), ["+other 0", "+keyed 0"]);
+}
+
+#[test]
+fn alertmanagers_summary_stays_open_although_a_webhooks_with_the_same_labels_has_ended() {
+    let mut world = World::with(Capacity { batch: 20, concurrency: 1 }, 8);
+    let refuses_pages = |alert: &Alert| if alert.kind == Kind::Crossing { REFUSES } else { Answer::Takes };
+    for has_webhook_failed in [false, true] {
+        world.alertmanager = Box::new(refuses_pages);
+        world.webhook = always(if has_webhook_failed { DOWN } else { Answer::Takes });
+        (0..2).for_each(|_| world.turn("keyed", 0..30));
+        world.run(3000);
+    }
+    // Its end is not taken, so the leader keeps it.
+    let is_the_end = |alert: &Alert| alert.kind == Kind::Missed && !alert.is_firing();
+    world.webhook = Box::new(move |alert| if is_the_end(alert) { REFUSES } else { Answer::Takes });
+    world.run(10_000);
+    assert_eq!(world.on_call(), ["+SafezoneMissedIncidents"]);
+}
+
+#[test]
+fn a_resolution_waits_for_a_replicas_copy_of_its_page_and_no_other_does() {
+    let mut world = World::new();
+    let began_ms = world.now_ms - 100;
+    world.turn("keyed", 0..1);
+    world.run(3000);
+    for _ in 0..3 {
+        let until_ms = world.now_ms - began_ms + 16_000;
+        world.leader().feed().note_copy(0, until_ms);
+        world.run(1000);
+    }
+    world.turn("keyed", 0..2);
+    world.run(3000);
+    world.turn("keyed", 1..2);
+    world.run(9000);
+    assert_eq!(world.on_call(), ["+keyed 0", "+keyed 1", "-keyed 1"]);
+    world.run(1100);
+    assert_eq!(world.on_call()[3..], ["-keyed 0"], "a later copy has prolonged the wait");
 }
 
 #[test]

@@ -234,6 +234,6 @@ fn a_series_gives_its_page_those_of_its_labels_that_the_rule_has_not_taken() {
         RuleSet::parse(config).unwrap(),
         Group([("__series__".into(), r#"{job="api", rule="r", team="y"}"#.into())].into()),
     );
-    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, &BTreeMap::new(), None);
+    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, &Default::default());
     assert_eq!(["alertname", "job", "team", "rule"].map(|name| &labels[name]), ["E", "api", "x", "errors"]);
 }

@@ -85,7 +85,7 @@ fn commit(stored: &mut Stored, id: AlertId, at_unix_ms: u64, status: Status, ste
         epoch: stored.epoch,
         rule,
         group,
-        rules_version: 1,
+        rules_version: stored.rules.version,
         at_unix_ms,
         status,
         incident,
@@ -136,7 +136,7 @@ struct Story {
 impl Story {
     fn new(rule_tail: &str) -> Self {
         let mut paging = PagingState::default();
-        paging.take_over(takeover(0));
+        paging.take_over(takeover(0), |_| None);
         let fleet = Arc::new(Fleet::of(["oslo".to_owned()]));
         let stored = Stored::new(Rules { version: 1, set: rules(rule_tail) }, fleet);
         let args =
@@ -182,7 +182,7 @@ impl Story {
             serde_json::from_str(&serde_json::to_string(&(cells, writing)).unwrap()).unwrap();
         paging.follow(Notes { cells, writing });
         paging.catch_up(now_s * 1000, self.news.read());
-        paging.take_over(takeover(now_s));
+        paging.take_over(takeover(now_s), |_| None);
         Self {
             paging,
             news: self.news.clone(),
@@ -468,7 +468,7 @@ fn a_rule_that_has_no_status_for_a_while_keeps_its_ticket() {
 fn a_group_of_a_field_that_starts_with_a_digit_has_a_label_that_alertmanager_takes() {
     let config = "fields = { 3ds = { type = 'string' } }\nrule = [{ name = 'r', value = 'count()', above = 1, by = ['3ds'] }]";
     let (set, group) = (RuleSet::parse(config).unwrap(), Group([("3ds".into(), "yes".into())].into()));
-    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, &BTreeMap::new(), None);
+    let labels = labels::of_rule(Kind::Crossing, &set.rules()[0], &group, &Default::default());
     assert_eq!(labels.to_map().keys().collect::<Vec<_>>(), ["alertname", "group_3ds", "rule"]);
     assert_eq!(labels::group_in(&labels, &set.rules()[0]), group);
 }

@@ -54,6 +54,27 @@ fn an_old_page_with_no_successor_stays_open_until_the_store_says_that_it_may_end
 }
 
 #[test]
+fn an_old_page_ends_with_an_edit_that_takes_its_alert_away_unless_the_store_lacks_a_later_one() {
+    for (is_confirmed, edit) in [true, false].into_iter().cartesian_product(["name = 'gone'", "by = []"]) {
+        let mut world = World::new();
+        world.turn("keyed", 0..1);
+        world.turn("other", 0..1);
+        world.settle();
+        world.restore(world.disk.clone(), false);
+        let lost = (!is_confirmed).then(|| (SiteId(0), Default::default()));
+        Arc::make_mut(&mut world.disk.stored.lineage).lost = lost;
+        match edit {
+            "by = []" => world.edit("0.1, by = ['key']", "0.1"),
+            _ => world.edit("name = 'keyed'", edit),
+        }
+        world.run(5000);
+        let ended = Vec::from_iter(world.told().into_iter().filter(|it| it.starts_with('-')));
+        assert_eq!(ended, Vec::from_iter(is_confirmed.then_some("-keyed 0")), "{edit}");
+        assert_eq!(world.open_in_alertmanager(), 2 - ended.len());
+    }
+}
+
+#[test]
 fn a_webhook_is_told_to_close_the_old_pages_only_once_it_has_every_new_one() {
     let mut world = World::new();
     let backup = world.disk.clone();

@@ -16,7 +16,7 @@ impl Story {
         let earlier = runtime.block_on(Earlier::load(find)).unwrap();
         self.paging.catch_up(0, self.news.read());
         self.paging.follow_earlier(earlier, 0);
-        self.paging.take_over(takeover(0));
+        self.paging.take_over(takeover(0), |_| None);
     }
 }
 

@@ -42,6 +42,8 @@ pub fn always(answer: Answer) -> Box<dyn Fn(&Alert) -> Answer> {
 pub struct Disk {
     pub stored: Stored,
     changes: Vec<Published>,
+    /// The text of each version of the rules, from the first.
+    configs: Vec<String>,
     /// The cells and their writing.
     notes: [Option<String>; 2],
 }
@@ -119,6 +121,7 @@ impl World {
             disk: Disk {
                 stored: Stored::new(rules, Arc::default()),
                 changes: Vec::new(),
+                configs: vec![CONFIG.into()],
                 notes: [None, None],
             },
             takeover: Takeover { alertmanagers: 1, webhooks, ..Takeover::default() },
@@ -178,11 +181,16 @@ impl World {
 
     /// Edits the keyed rule's labels.
     pub fn relabel(&mut self, labels: &str) {
+        self.edit("team = 'first'", labels);
+    }
+
+    /// Applies the first rules, with one text in place of another.
+    pub fn edit(&mut self, old: &str, new: &str) {
         // An edit takes longer than a replica needs to read the changes before it.
         self.follow();
-        let Rules { version, set } = &mut self.disk.stored.rules;
-        (*version, *set) =
-            (*version + 1, Arc::new(RuleSet::parse(&CONFIG.replace("team = 'first'", labels)).unwrap()));
+        let (Rules { version, set }, config) = (&mut self.disk.stored.rules, CONFIG.replace(old, new));
+        (*version, *set) = (*version + 1, Arc::new(RuleSet::parse(&config).unwrap()));
+        self.disk.configs.push(config);
     }
 
     /// The store deletes every change that the leader does not need, and that is not in force.
@@ -250,9 +258,8 @@ impl World {
     /// Puts a backup in the store's place, under coordinators that start afresh unless they `keep_running`.
     pub fn restore(&mut self, backup: Disk, keep_running: bool) {
         self.follow();
-        let Disk { mut stored, changes, notes } = backup;
-        stored.alerts = Default::default();
-        self.disk = Disk { stored, changes, notes };
+        self.disk = backup;
+        self.disk.stored.alerts = Default::default();
         self.claim();
         let began = self.disk.stored.epoch;
         *self.generation() = Generation {
@@ -280,8 +287,9 @@ impl World {
         self.requests.clear();
         self.read_notes(0);
         self.follow();
-        let takeover = self.takeover.clone();
-        self.leader().take_over(takeover);
+        let rules_of =
+            |version| RuleSet::parse(self.disk.configs.get(usize::try_from(version - 1).ok()?)?).ok();
+        self.replicas[0].take_over(self.takeover.clone(), rules_of);
     }
 
     /// The next leaders have these webhooks.

@@ -104,12 +104,31 @@ async fn a_pause_of_the_leader_makes_no_second_alertmanager_page() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_alertmanager_that_steps_back_leaves_no_page_open() -> Result<()> {
-    let (rig, _running) = after_a_silence(false).await?;
-    rig.told(2).await?;
-    tokio::time::sleep(PEER_TIMEOUT).await;
-    let is_resolved = async || rig.told(2).await.ok().filter(|told| told[told.len() - 1] == "resolved");
-    wait_until("on-call's last word is the resolution", PATIENCE, is_resolved).await.map(drop)
+async fn an_alertmanager_that_steps_back_or_reloads_pages_no_ended_incident() -> Result<()> {
+    let steps_back = async {
+        let (rig, _running) = after_a_silence(false).await?;
+        is_told_once(&rig, "it has stepped back").await
+    };
+    tokio::try_join!(steps_back, after_reloads()).map(drop)
+}
+
+/// A reload empties the inhibitions, and a group that is due in that moment is copied.
+async fn after_reloads() -> Result<()> {
+    let rig = Rig::start(2).await?;
+    let _running = form_cluster(&rig).await?;
+    rig.turn(1, "FIRING").await?;
+    rig.told(1).await?;
+    until_the_second_stands_by(&rig, true).await?;
+    rig.cluster
+        .http()
+        .post(format!("http://{}/-/reload", rig.addresses[1]))
+        .send()
+        .await?
+        .error_for_status()?;
+    // The leader reads each replica's metrics once a second.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    rig.turn(-1, "SAFE").await?;
+    is_told_once(&rig, "it has reloaded").await
 }
 
 /// Ends an incident while the leader is cut off from the first replica, and waits until on-call is paged for it again.

@@ -78,7 +78,9 @@ async fn a_day_with_a_gradual_storm_keeps_to_20_notifications_and_delays_no_othe
     tokio::try_join!(day.is_paged_at_once("rule", "teapots"), last_fire)?;
     let fires = |alert: &Value| alert["labels"]["rule"] == "errors";
     let has_all = async || (day.fleet.alerts().await?.into_iter().filter(fires).count() == 600).then_some(());
-    wait_until("Alertmanager itself has every alert", PROMISE, has_all).await?;
+    // A listing of them all takes a busy Alertmanager a second, so the one that counts is asked for when the time is up.
+    tokio::time::sleep(PROMISE).await;
+    has_all().await.expect("Alertmanager itself has every alert");
     day.hears_of_the_whole_storm("firing").await?;
     assert_eq!(day.told("resolved", "customer"), BTreeSet::new());
 
