@@ -1,7 +1,8 @@
 //! Keeps a replica's [`GroupValues`](crate::group_values::GroupValues) fresh.
 //!
 //! The leader has the sums of a group that fires or is pending anyway, and copies those out once a second. Anything else
-//! it must ask the sites for, which it does only for a viewer, and from that one's budget.
+//! it must ask the sites for, which it does only for a viewer, and within a budget. That includes the keys of a long storm,
+//! which floors prove to fire.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use tokio::time::sleep;
 use crate::driver::Handle;
 use crate::group_values::{Line, Reading, Subject};
 use crate::json::{Covers, State};
-use crate::query::{self, Asker, Wanted};
+use crate::query::{self, Asker, Findings, Wanted};
 use crate::replica::Replica;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -29,6 +30,10 @@ const SLICE_REST: Duration = Duration::from_millis(100);
 
 /// The sites are asked about one group at most this often.
 const GROUP_EVERY_MS: u64 = 10_000;
+
+/// They are asked for a rule's worst groups at most this often, and for so many.
+pub const WORST_EVERY_MS: u64 = 4_000;
+const WORST: [usize; 2] = [50, 400];
 
 /// They are asked for their keys at most this often.
 const KEYS_EVERY: Duration = Duration::from_secs(30);
@@ -61,6 +66,31 @@ pub async fn refresh_group(
         outcome.or_else(|error| age_ms().map(drop).ok_or(error))?;
     }
     Ok(is_fresh())
+}
+
+/// Asks the sites for the groups of a rule that are the worst now, about as many as are `shown`, unless they have just been asked.
+///
+/// Asking for the groups that are shown would not do. As a storm ebbs each would fall down the list, and a stale one take its place.
+pub async fn refresh_worst(replica: &Replica, rule: &Rule, shown: usize) -> Result<(), ApiError> {
+    let (own, rule, subject) = (replica.clone(), rule.clone(), Subject::Worst(rule.fingerprint));
+    let asking = async move {
+        let (stored, top) = (own.store.stored(), shown.clamp(WORST[0], WORST[1]));
+        let (group, by, goal) = (&Group::default(), &rule.by_names[..], Goal::Top(top));
+        let wanted = Wanted { group, by, goal, keeps_empty_rows: false, bytes: Wanted::BYTES };
+        let (subject, found) = ask(&own, Asker::Lists, &stored, &rule, wanted).await?;
+        let readings = Vec::from_iter(found.outcome.rows.iter().map(|row| reading(&rule, &found, &row.sums)));
+        let answer = query::rows::answer(&subject, found);
+        if let Some(value) = answer.rows.last().and_then(|it| it.value).filter(|_| answer.proved) {
+            own.group_values.set_bound(&rule, Tick(answer.covers.tick), value);
+        }
+        for (row, reading) in answer.rows.iter().zip(readings) {
+            let group =
+                Group(rule.by_names.iter().map(|name| (name.clone(), row.values[name].clone())).collect());
+            own.group_values.add_reading(&rule, group, reading);
+        }
+        Ok(())
+    };
+    look_up(replica, subject, Duration::from_millis(WORST_EVERY_MS), asking).await
 }
 
 /// Asks the sites for their keys unless they have just been counted.
@@ -106,26 +136,40 @@ async fn ask_for_group(
     rule: &Rule,
     group: Group,
 ) -> Result<(), ApiError> {
-    let pass = replica.queries.budgets.admit(asker)?;
     let wanted =
         Wanted { group: &group, by: &[], goal: Goal::Top(1), keeps_empty_rows: true, bytes: Wanted::BYTES };
-    let subject =
-        query::Subject::new(stored, &stored.rules.set, rule, wanted).map_err(ApiError::bad_request)?;
-    let found = replica.queries.ask(&replica.driver, &pass, &Arc::new(subject)).await?;
-    let Covers { tick, missing_sites, excluded_sites, problems, .. } = found.covers;
-    let lacking =
-        missing_sites.into_iter().chain(excluded_sites).chain(problems.into_iter().map(|it| it.site));
-    let lacking = Vec::from_iter(std::collections::BTreeSet::from_iter(lacking));
-    let is_seen = found.answered.iter().any(|(_, summary)| summary.rows > 0);
-    let whole = Reading::new(rule, Tick(tick), &found.outcome.total);
+    let (_, found) = ask(replica, asker, stored, rule, wanted).await?;
     if !found.answered.is_empty() {
+        let is_seen = found.answered.iter().any(|(_, summary)| summary.rows > 0);
         replica.group_values.add_reading(
             rule,
             group,
-            Reading { is_seen, is_whole: lacking.is_empty(), lacking, ..whole },
+            Reading { is_seen, ..reading(rule, &found, &found.outcome.total) },
         );
     }
     Ok(())
+}
+
+async fn ask(
+    replica: &Replica,
+    asker: Asker,
+    stored: &Stored,
+    rule: &Rule,
+    wanted: Wanted<'_>,
+) -> Result<(Arc<query::Subject>, Findings), ApiError> {
+    let pass = replica.queries.budgets.admit(asker)?;
+    let subject = query::Subject::new(stored, &stored.rules.set, rule, wanted);
+    let subject = Arc::new(subject.map_err(ApiError::bad_request)?);
+    let found = replica.queries.ask(&replica.driver, &pass, &subject).await?;
+    Ok((subject, found))
+}
+
+/// Some of the sums that were found, with the sites that they lack.
+fn reading(rule: &Rule, found: &Findings, sums: &[i128]) -> Reading {
+    let Covers { tick, missing_sites, excluded_sites, problems, .. } = &found.covers;
+    let lacking = missing_sites.iter().chain(excluded_sites).chain(problems.iter().map(|it| &it.site));
+    let lacking = Vec::from_iter(std::collections::BTreeSet::from_iter(lacking.cloned()));
+    Reading { is_whole: lacking.is_empty(), lacking, ..Reading::new(rule, Tick(*tick), sums) }
 }
 
 /// Runs for ever.

@@ -2,21 +2,27 @@
 
 use std::cmp::{Ordering, Reverse};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use safezone_net::http::ApiError;
 use safezone_notify::Counts;
-use safezone_protocol::Group;
+use safezone_protocol::{Group, TICK_MS, Tick};
 use safezone_rules::table::Limits;
 use safezone_store::{DetachedRule, GroupFilter, ServedRule};
 use safezone_zones::Limit;
 use serde::Deserialize;
+use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Answer, Api, Shared};
+use crate::group_sampling::{WORST_EVERY_MS, refresh_worst};
 use crate::group_values::GroupValues;
-use crate::json::{Groups, Point, WorstGroup, WorstGroups};
+use crate::json::{self, Groups, Point, WorstGroup, WorstGroups};
+
+/// A list waits so long for new values. Those that come later are in the next one.
+const REFRESH_PATIENCE: Duration = Duration::from_millis(700);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -75,6 +81,8 @@ pub async fn list(
 }
 
 /// The same groups with their present values, the worst of those first. Only the leader knows them.
+///
+/// In a long storm it may lack new values, and then asks the sites for the worst groups, unless the list is searched.
 #[utoipa::path(get, path = "/v1/rules/{name}/groups/worst", operation_id = "worst_groups",
     params(("name" = String, Path), ListQuery),
     responses(
@@ -90,8 +98,32 @@ pub async fn worst(
     Query(all): Query<Vec<(String, String)>>,
 ) -> Answer<WorstGroups> {
     let rule = api.detach(&name, query.show).await?;
-    let served = rule.served();
+    let (served, is_searched) = (rule.served(), all.iter().any(|(name, text)| is_search(name, text)));
     let tiers = select(&served, query.show, &GroupFilter::of_query(all, std::slice::from_ref(served.rule)));
+    let list = rank(&api, &served, &tiers, query.limit);
+    // Only floors can have checked a group so much later than its value was taken.
+    let is_stale = |it: &WorstGroup| {
+        it.status.status == json::State::Firing
+            && it
+                .latest
+                .is_some_and(|it| served.live.checked_through.since(Tick(it.tick)) * TICK_MS > WORST_EVERY_MS)
+    };
+    if served.rule.is_keyed() && !is_searched && list.groups.iter().any(is_stale) {
+        let refresh = refresh_worst(&api.replica, served.rule, list.groups.len());
+        if let Ok(Ok(())) = timeout(REFRESH_PATIENCE, refresh).await {
+            return Ok(Json(rank(&api, &served, &tiers, query.limit)));
+        }
+    }
+    Ok(Json(list))
+}
+
+fn is_search(name: &str, text: &str) -> bool {
+    !["show", "limit"].contains(&name) && !text.is_empty()
+}
+
+fn rank(api: &Api, served: &ServedRule, tiers: &[Vec<Group>], limit: Option<usize>) -> WorstGroups {
+    let values = &api.replica.group_values;
+    let bound = values.bound(served.rule);
     let limits = Limits::new(Arc::new(served.rule.clone()), &api.replica.store.stored().tables);
     let describe = |&Rank { group, latest, .. }: &Rank| WorstGroup {
         status: served.group_status(group),
@@ -99,10 +131,9 @@ pub async fn worst(
         limit: limits.rule_of(group.split(served.rule).0.as_ref()).own_limit().threshold(),
     };
     let mut groups = Vec::new();
-    for tier in &tiers {
-        let room = query.limit.unwrap_or(usize::MAX) - groups.len();
-        let mut ranks =
-            Vec::from_iter(tier.iter().map(|group| Rank::of(group, &served, &api.replica.group_values)));
+    for tier in tiers {
+        let room = limit.unwrap_or(usize::MAX) - groups.len();
+        let mut ranks = Vec::from_iter(tier.iter().map(|group| Rank::of(group, served, values, bound)));
         if room < ranks.len() {
             ranks.select_nth_unstable_by(room, Rank::worst_first);
             ranks.truncate(room);
@@ -110,7 +141,7 @@ pub async fn worst(
         ranks.sort_unstable_by(Rank::worst_first);
         groups.extend(ranks.iter().map(describe));
     }
-    Ok(Json(WorstGroups { groups, total: tiers.iter().map(Vec::len).sum() }))
+    WorstGroups { groups, total: tiers.iter().map(Vec::len).sum() }
 }
 
 impl Api {
@@ -154,7 +185,7 @@ struct Rank<'a> {
 }
 
 impl<'a> Rank<'a> {
-    fn of(group: &'a Group, served: &ServedRule, values: &GroupValues) -> Self {
+    fn of(group: &'a Group, served: &ServedRule, values: &GroupValues, bound: Option<(Tick, f64)>) -> Self {
         let condition = &served.rule.condition;
         let last = served.last_of(group);
         let decided = last.as_ref().and_then(|last| last.status.decision()).map(|found| {
@@ -168,7 +199,11 @@ impl<'a> Rank<'a> {
             decided.into_iter().chain(sampled).max_by_key(|(tick, ..)| *tick).unwrap_or_default();
         let sign = if matches!(condition.limit, Limit::Above(_)) { 1.0 } else { -1.0 };
         let latest = value.map(|value| Point { tick: tick.0, value });
-        Self { group, latest, badness: value.map_or(f64::NEG_INFINITY, |value| sign * value), records }
+        let badness = value.map_or(f64::NEG_INFINITY, |value| sign * value);
+        // It was not among the worst at a later tick, so it comes after those.
+        let most =
+            bound.filter(|(later, _)| *later > tick).map_or(f64::INFINITY, |(_, it)| (sign * it).next_down());
+        Self { group, latest, badness: badness.min(most), records }
     }
 
     fn worst_first(&self, other: &Self) -> Ordering {

@@ -25,6 +25,8 @@ const ENDED_LINES: usize = 5000;
 pub enum Subject {
     /// One group of the rule with this fingerprint.
     Group(u64, Group),
+    /// The worst groups of the rule with this fingerprint.
+    Worst(u64),
     /// How many keys each keyed rule has.
     Keys,
 }
@@ -36,6 +38,8 @@ pub struct GroupValues(watch::Sender<Known>);
 struct Known {
     /// By the rule's fingerprint, so that a rule that is redefined starts afresh.
     lines: HashMap<u64, HashMap<Group, Line>>,
+    /// For a rule whose worst groups have been asked for: the tick, and the value that no other group was beyond.
+    bounds: HashMap<u64, (Tick, f64)>,
     keys: KeyCounts,
     /// When the sites were last asked about each subject, and whether that lookup is over.
     asked: HashMap<Subject, (Instant, bool)>,
@@ -46,6 +50,15 @@ impl GroupValues {
     /// Reads what is known of a group, if anything is.
     pub fn read<T>(&self, rule: &Rule, group: &Group, read: impl FnOnce(&Line) -> T) -> Option<T> {
         self.0.borrow().lines.get(&rule.fingerprint)?.get(group).map(read)
+    }
+
+    /// A tick, and a value that no group whose own is older was beyond at that tick.
+    pub fn bound(&self, rule: &Rule) -> Option<(Tick, f64)> {
+        self.0.borrow().bounds.get(&rule.fingerprint).copied()
+    }
+
+    pub fn set_bound(&self, rule: &Rule, tick: Tick, value: f64) {
+        self.0.send_modify(|known| _ = known.bounds.insert(rule.fingerprint, (tick, value)));
     }
 
     /// How many keys a rule had when they were last counted.
@@ -130,6 +143,7 @@ impl Known {
         let room = POINTS_MAX / self.lines.values().map(HashMap::len).sum::<usize>().max(1);
         self.lines.values_mut().for_each(|lines| lines.retain(|_, line| line.age(now, room)));
         self.lines.retain(|_, lines| !lines.is_empty());
+        self.bounds.retain(|rule, _| self.lines.contains_key(rule));
         self.asked.retain(|_, (at, _)| at.elapsed() < Duration::from_secs(60));
     }
 }

@@ -44,6 +44,8 @@ pub enum Asker {
     Token(Option<String>),
     /// The rules' `explain_by`.
     Pages,
+    /// All who look at the lists of a storm's worst groups.
+    Lists,
 }
 
 #[derive(Default)]

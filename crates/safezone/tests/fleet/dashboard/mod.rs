@@ -14,8 +14,9 @@ mod secured;
 mod storm;
 mod truth;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use safezone_lab::clock::unix_ms;
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 
 use self::browser::{Browser, ENTER, LEFT, TAB};
@@ -23,8 +24,8 @@ use crate::harness::{BINARY, on_etcd, safezone};
 
 const COORDINATOR: Node = Node::Coordinator(0);
 
-/// The page trusts an answer for 2 s. The rest is for asking the browser what it shows.
-const NOTICES_WITHIN: Duration = Duration::from_millis(2500);
+/// The page trusts an answer for 2 s. The rest is for drawing, and the page itself notes when that is done.
+const NOTICES_WITHIN_MS: u64 = 2500;
 
 const CONFIG: &str = r#"
 lease = "4s"
@@ -41,8 +42,14 @@ above = 100
 annotations = { summary = "<img id=planted src=x>", runbook = "javascript:alert(1)" }
 "#;
 
+/// A fleet whose sites get a few batches and no more. However long its test takes, their input does not count as stopped.
+fn fed_once(config: impl Into<String>, sites: usize) -> Spec {
+    let coordinator_flags = ["--input-stopped-after", "1h"].map(String::from).into();
+    Spec { coordinator_flags, ..Spec::new(BINARY, config, sites) }
+}
+
 fn three_sites() -> Spec {
-    Spec::new(BINARY, CONFIG, 3)
+    fed_once(CONFIG, 3)
 }
 
 async fn send(cluster: &Cluster, site: usize, ms: u32) {
@@ -68,14 +75,18 @@ async fn watch(spec: Spec) -> (Cluster, Browser) {
     browser.open(cluster.url(COORDINATOR)).await;
     browser.sees("h1", "Both rules are safe").await;
     browser.sees("a.rule", "SAFE").await;
+    let note_the_loss = "new MutationObserver(() => (window.lostAt = document.querySelector('[role=alert]') && (window.lostAt ?? Date.now())))
+        .observe(document.body, { subtree: true, childList: true })";
+    browser.evaluate(note_the_loss).await;
     (cluster, browser)
 }
 
 /// Call it as contact is cut.
 async fn stops_showing_safe(browser: &Browser) {
-    let cut_at = Instant::now();
+    let cut_ms = unix_ms();
     browser.sees("[role=alert]", "Lost contact").await;
-    assert!(cut_at.elapsed() < NOTICES_WITHIN, "it took {:?}", cut_at.elapsed());
+    let took_ms = browser.evaluate("window.lostAt").await.as_u64().unwrap().saturating_sub(cut_ms);
+    assert!(took_ms < NOTICES_WITHIN_MS, "it took {took_ms} ms");
     let page = browser.text("body").await;
     assert!(page.contains("UNKNOWN"), "{page}");
     assert!(!page.replace("safezone", "").to_lowercase().contains("safe"), "{page}");
@@ -157,7 +168,7 @@ async fn an_alert_shows_its_filter_and_the_category_and_region_behind_it() {
         where = "ms > 5"
         below = 0.5
     "#;
-    let mut cluster = Cluster::start(Spec::new(BINARY, config, 2)).await.unwrap();
+    let mut cluster = Cluster::start(fed_once(config, 2)).await.unwrap();
     command(&cluster, &["sites", "label", "site-1", "region=eu"]);
     let browser = Browser::start(&mut cluster).await;
     browser.open(&format!("{}/#/rules/spread", cluster.url(COORDINATOR))).await;
