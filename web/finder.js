@@ -42,17 +42,19 @@ function find(text, rules, sites, incidents) {
     .map((incident) => ({ incident, group: incident.group, rule: rules.find((it) => it.name === incident.rule) }))
     .filter(({ rule, group }) => rule?.isGrouped && hasPageIn(rule, group) && !matches(rule.name, text))
     .filter((one, nth, all) => all.findIndex((other) => linkOf(other) === linkOf(one)) === nth);
-  const unlisted = typed.filter((one) => !groups.some((other) => linkOf(other) === linkOf(one)));
-  return { groups, unlisted, sites: sites.filter((site) => matches(site.name, text)) };
+  const isIn = (others) => (one) => others.some((other) => linkOf(other) === linkOf(one));
+  const unlisted = typed.filter((one) => !isIn(groups)(one));
+  return { groups, unlisted, whole: groups.filter(isIn(typed)), sites: sites.filter((site) => matches(site.name, text)) };
 }
 
-/** Where Enter leads: to the only thing that was found, or to the only rule that the text could be a group of. */
+/** Where Enter leads: to the only thing that has this whole name or was found, or to the only rule that the text could be a group of. */
 async function onlyLink(text, rules, allSites) {
   const incidents = await call(incidentsPath(text)).then(({ incidents }) => incidents, () => []);
-  const { groups, unlisted, sites } = find(text, rules, allSites, incidents);
+  const { groups, unlisted, whole, sites } = find(text, rules, allSites, incidents);
   const named = [...sites.map(({ name }) => [name, siteLink(name)]), ...rules.map(({ name }) => [name, ruleLink(name)])];
   const [exact, others] = [named.find(([name]) => name === text), named.filter(([name]) => matches(name, text))];
   if (exact || (others.length === 1 && groups.length === 0)) return (exact ?? others[0])[1];
+  if (whole.length === 1) return ruleLink(whole[0].rule.name, whole[0].group);
   const [only, ...more] = groups.length > 0 ? groups : unlisted;
   if (!only || more.length + others.length > 0) return null;
   const typed = groups.length > 0 && unlisted.find(({ rule }) => rule === only.rule);

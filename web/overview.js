@@ -6,7 +6,7 @@ import { InputNotices, keysWatched, lacksInput, sitesWatched, useCoverage } from
 import { FinderBox, Found } from "./finder.js";
 import { isDownToOne } from "./fleet/state.js";
 import { agreeing, count, duration, plain } from "./format.js";
-import { LostSites, useAwaitedSites } from "./incidents/lost.js";
+import { LostSites, sitesToCheck, useAwaitedSites } from "./incidents/lost.js";
 import { OpenIncidents } from "./incidents/open.js";
 import { Badge, Notice, ShadowMark, Shape, SiteNames, Value, matches, wordOf } from "./parts.js";
 import { dots, line, linear, valueRange } from "./plot.js";
@@ -91,10 +91,10 @@ function Headline({ rules, coverage }) {
 
 /** A site that is away is named here once, and not on the row of each rule. */
 const SitesAway = ({ lost, missing, excluded }) => html`
-  ${lost.awaited.length > 0 && html`<${LostSites} lost=${lost} missing=${missing} />`}
+  ${sitesToCheck(lost).length > 0 && html`<${LostSites} lost=${lost} missing=${missing} />`}
   ${
     missing.length > 0 &&
-    lost.awaited.length === 0 &&
+    sitesToCheck(lost).length === 0 &&
     html`
     <${Notice} look="UNCERTAIN" title=${html`<${SiteNames} names=${missing} /> ${missing.length === 1 ? "is" : "are"} missing`}>
       <p>The rules that need ${missing.length === 1 ? "it" : "them"} are UNCERTAIN, and are judged on the other sites meanwhile.</p>

@@ -4,7 +4,7 @@ import { html } from "../vendor/preact-htm.js";
 import { call, useAnswer, usePoll } from "../api.js";
 import { agreeing, count } from "../format.js";
 import { Notice, SiteNames } from "../parts.js";
-import { isTowardFiring, openIncidentOf, withOwnLimit } from "../rules.js";
+import { isTowardFiring, openIncidentOf, sitesIn, withOwnLimit } from "../rules.js";
 
 /** So many held incidents are looked through for their sites. */
 const INCIDENTS = 200;
@@ -42,18 +42,22 @@ export function useLostSites(rule, status, changes) {
   return { awaited, failing: [...new Set([...lately, ...atFirst])], cause, isFiring: incident && showsFailure(status) };
 }
 
-/** The same for the pages of some rules, or of the one `rule` among them. */
+/** The same for the pages of some rules, or of the one `rule` among them. One that still fires waits for no site, and may have lost some. */
 export function useAwaitedSites(rules, rule) {
-  const hasAny = rules.some((it) => it.groups?.unresolved > 0 || it.current?.incident?.phase === "held");
-  const path = `incidents?${new URLSearchParams({ waiting_for: "*", limit: INCIDENTS, ...(rule && { rule: rule.name }) })}`;
-  const { data } = usePoll(hasAny ? path : null, 3000, async (held) => {
+  const isHeld = (it) => it.groups?.unresolved > 0 || it.current?.incident?.phase === "held";
+  const missing = sitesIn(rules, "missing_sites");
+  const mayHaveLost = missing.length > 0 && rules.some((it) => ["FIRING", "ACROSS"].includes(it.look));
+  const query = rules.some(isHeld) ? { waiting_for: "*", limit: INCIDENTS } : mayHaveLost && { state: "open", limit: CAUSES };
+  const path = query ? `incidents?${new URLSearchParams({ ...query, ...(rule && { rule: rule.name }) })}` : null;
+  const { data } = usePoll(path, 3000, async (held) => {
     const { incidents, total } = await call(path);
     const cutOf = async ({ id }) => held?.cuts.find((cut) => cut?.epoch === id) ?? call(`cuts/${id}`).catch(() => null);
     return { incidents, total, cuts: await Promise.all(incidents.slice(0, CAUSES).map(cutOf)) };
   });
-  const awaited = [...new Set(data?.incidents.flatMap((it) => it.waiting_for))];
+  const awaited = [...new Set(data?.incidents.flatMap((it) => it.waiting_for ?? []))];
   const failing = new Set(data?.cuts.flatMap((cut) => failingAt(cut, rules.find((it) => it.name === cut?.rule))));
-  return { awaited, failing: [...failing].filter((site) => awaited.includes(site)), pages: data?.total };
+  const isFiring = awaited.length === 0;
+  return { awaited, failing: [...failing].filter((site) => (isFiring ? missing : awaited).includes(site)), isFiring, pages: data?.total };
 }
 
 export const sitesToCheck = ({ awaited, failing }) => (failing.length > 0 ? failing : awaited);
@@ -62,7 +66,7 @@ export function LostSites({ lost, missing }) {
   const { awaited, failing, isFiring, pages = 1 } = lost;
   const sites = sitesToCheck(lost);
   const others = [...new Set([...awaited, ...missing])].filter((site) => !sites.includes(site));
-  const [it, page] = [agreeing(sites, "it", "them"), pages === 1 ? "the page" : count(pages, "page")];
+  const [it, page] = [agreeing(sites, "it", "them"), pages === 1 ? "the page" : isFiring ? "pages" : count(pages, "page")];
   return html`
     <${Notice} look="OPEN" title=${html`Check <${SiteNames} names=${sites} />`}>
       <p>

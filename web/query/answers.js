@@ -83,8 +83,8 @@ export function PreviewAnswer({ query, limit, name, answer: { rules: [found] } }
     <//>
     <${Card} title="What it would cost the busiest site">
       <dl class="facts">
-        <${Fact} name="Sums" note=${sums}>${plain(cost.sums)}${cost.keys > 0 && " for each key"}<//>
-        ${cost.keys > 0 && html`<${Fact} name="Keys" note="in the window">${plain(cost.keys)}<//>`}
+        <${Fact} name="Counters" note=${sums}>${plain(cost.sums)}${cost.keys > 0 && " for each group"}<//>
+        ${cost.keys > 0 && html`<${Fact} name="Groups" note="in the window">${plain(cost.keys)}<//>`}
         <${Fact} name="Records" note="a second">${plain(cost.records_per_s, 2)}<//>
       </dl>
       <p class="note">To see what it finds over some days, apply it as a shadow rule, which pages nobody. <code>safezone rules preview</code> estimates its memory and traffic.</p>

@@ -29,7 +29,12 @@ export function QueryView({ rule }) {
     event.preventDefault();
     if (document.forms.query.reportValidity()) ask(isPreview);
   };
-  const bound = (name) => ({ name, value: form[name], onInput: (event) => setForm({ ...form, [name]: event.target.value }) });
+  const edit = (name, text) => {
+    setForm({ ...form, [name]: text });
+    // It speaks of "this limit", which the form no longer has.
+    if (state.isPreview) setState({});
+  };
+  const bound = (name) => ({ name, value: form[name], onInput: (event) => edit(name, event.target.value) });
   const input = (name, label, more) => html`
     <label data-name=${name}>${label}<input ...${bound(name)} autocapitalize="off" autocomplete="off" spellcheck=${false} ...${more} /></label>
   `;
@@ -50,7 +55,7 @@ export function QueryView({ rule }) {
       <form class="question trial" onSubmit=${submit(true)}>
         ${input("limit", `As a rule that fires ${form.order === "lowest" ? "below" : "above"}`, { type: "number", step: "any", required: true })}
         <button disabled=${state.isAsking}>Try this limit</button>
-        <p class="note">It changes nothing, and pages nobody.${rule?.table && ` Every key gets this limit, whatever the table ${rule.table.name} says.`}</p>
+        <p class="note">It changes nothing, and pages nobody.${rule?.table && ` Every group gets this limit, whatever the table ${rule.table.name} says.`}</p>
       </form>
     <//>
     <div class="answers" aria-live="polite">

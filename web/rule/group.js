@@ -9,7 +9,7 @@ import { Incidents, useChosenIncident, useLastIncident } from "../incidents/hist
 import { useLostSites } from "../incidents/lost.js";
 import { Absent, Badge, Fact, GroupName, Notice } from "../parts.js";
 import { groupQuery, ruleLink } from "../routes.js";
-import { lookOf, rulePath, withOwnLimit } from "../rules.js";
+import { lookOf, rulePath, valueAt, withOwnLimit } from "../rules.js";
 import { CutCard } from "./cut.js";
 import { Definition, Fires } from "./definition.js";
 import { ExplainCard } from "./explain.js";
@@ -30,6 +30,12 @@ export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
   // A key that has only just had its first records fires before the sites are asked about it again.
   const isOutdated = value.data?.latest?.seen === false && status?.status === "FIRING" && status.cut_tick > value.data.latest.tick;
   if (isOutdated) value.data = { ...value.data, latest: null };
+  // Nor are they asked as it recovers, so for some seconds only that change has its value.
+  const [newest] = changes;
+  if (newest?.incident?.state === "ended" && newest.cut_tick > value.data?.latest?.tick && valueAt(newest) !== null) {
+    const known = { tick: newest.cut_tick, value: valueAt(newest), records: null, partial: Boolean(newest.partial) };
+    value.data = { ...value.data, latest: { ...value.data.latest, ...known } };
+  }
   const latest = value.data?.latest;
   const look = status ? lookOf(status, rule) : "UNKNOWN";
   const coverage = useCoverage([]);
@@ -48,14 +54,9 @@ export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
       <div class="actions"><${SilenceLink} silence=${silence} /></div>
     </div>
   `;
-  if (!status) {
-    return html`${heading}<div class="card"><${Absent} problem=${rule.current ? problem : "the rule has no status"} /></div>`;
-  }
-
   // A group that has never changed borrows its rule's epoch, whose cut and time may be about other groups.
-  const own = changes.find((change) => change.epoch <= status.epoch);
-  return html`
-    ${heading}
+  const own = changes.find((change) => change.epoch <= status?.epoch);
+  const details = () => html`
     <${Notices} status=${status} look=${look} rule=${rule} lost=${lost} nowMs=${nowMs} />
     ${rule.hasNoLimit && html`<${NoLimit} table=${rule.table.name} />`}
     <${SilentCulprits} names=${silent} />
@@ -77,7 +78,12 @@ export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
         ${own && html`<${History} rule=${rule} answer=${history} chosen=${epoch ?? own.epoch} />`}
       </div>
     </div>
-    <${ExplainCard} key=${path + query} rule=${rule} group=${status.group} />
+  `;
+  // What the sites have explained says when it is from, so it outlasts a late answer or a failover.
+  return html`
+    ${heading}
+    ${status ? details() : html`<div class="card"><${Absent} problem=${rule.current ? problem : "the rule has no status"} /></div>`}
+    ${data && html`<${ExplainCard} key=${path + query} rule=${rule} group=${data.group} />`}
   `;
 }
 

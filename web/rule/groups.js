@@ -23,6 +23,7 @@ const isSame = (one, other) => Object.keys(one).every((name) => one[name] === ot
 export function Groups({ rule, nowMs }) {
   const [{ show, typed }, keep] = useKept(`groups of ${rule.name}`, { show: "all", typed: {} });
   const [sortings, setSortings] = useState(0);
+  const [limit, setLimit] = useState(FIRST_ROWS);
   const textOf = (name) => (Object.hasOwn(typed, name) ? typed[name] : "");
   const texts = Object.fromEntries(rule.by.map((name) => [name, textOf(name).trim()]));
   const named = Object.values(texts).every(Boolean) && texts;
@@ -50,7 +51,7 @@ export function Groups({ rule, nowMs }) {
     <${Card} title="By ${rule.by.join(" and ")}" tools=${tools}>
       ${
         rule.current
-          ? html`<${List} key="${path} ${sortings}" onSort=${() => setSortings(sortings + 1)} rule=${rule} path=${path} named=${named} nowMs=${nowMs} />`
+          ? html`<${List} key="${path} ${sortings}" onSort=${() => setSortings(sortings + 1)} rule=${rule} path=${path} named=${named} limit=${limit} setLimit=${setLimit} nowMs=${nowMs} />`
           : html`<${Absent} problem="the rule has no status" />`
       }
     <//>
@@ -58,8 +59,7 @@ export function Groups({ rule, nowMs }) {
 }
 
 /** Only the rows that are shown are asked for, so the answer is as small in a storm as on any other day. */
-function List({ rule, path, named, onSort, nowMs }) {
-  const [limit, setLimit] = useState(FIRST_ROWS);
+function List({ rule, path, named, limit, setLimit, onSort, nowMs }) {
   const { data, problem } = usePoll(`${path}&limit=${limit}`, 2000);
   const groups = useSteady(data?.groups, limit);
   if (!data || problem) return html`<${Absent} problem=${problem} />`;

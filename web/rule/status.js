@@ -8,12 +8,12 @@ import { evidenceAgeMs, openIncidentOf, pendingSinceMs } from "../rules.js";
 
 /** The short form of the runbook's table, by `reason_code`. */
 const ADVICE = {
-  missing_sites: "If it will be away for long, put it in maintenance or retire it.",
+  missing_sites: "Put a site that will be away for long in maintenance, or retire it.",
   duplicate_site:
     "Stop the process that should not use the name. If you cannot account for it, revoke the site.",
   filling: "Wait. It takes longest at the busiest site.",
   lacks_field: "Wait one window.",
-  short_log: "Wait until the log is as long as the window, plus forget_after if the rule fires for a group that goes silent.",
+  short_log: "Wait until the log is as long as the window and any offset, plus forget_after if the rule fires for a group that goes silent.",
   too_many_groups: "Raise the rule's max_groups or max_key_bytes, or keep the stray values out with where.",
   key_too_long: "Raise the rule's max_key_bytes.",
   store_behind: "See \"The store\" in the runbook. Sites keep their rules and go on counting meanwhile.",
@@ -26,7 +26,7 @@ const ADVICE = {
   source_down: "safezone sources list names the sources that lag, and their own logs say why. Retire one that is gone for good with safezone sources retire.",
   input_blocked: "The site's /readyz and its log say why. This clears when it takes a batch again.",
   lost_input: "Read the site's log for the cause. This clears when the loss has left the window, or forget_after later if the rule fires for a group that goes silent. The site's page has the command that gives it up sooner.",
-  too_few_records: "Check that records are arriving in time, and the rule's filter and fields' names.",
+  too_few_records: "Check that records are arriving in time, and the rule's filter and fields' names. A rule with an offset also needs records from that long ago.",
   no_variance: "A shipper may be filling the field with a default, or it needs decimals.",
   out_of_domain: "Mend the formula, as with max(…, 1).",
 };

@@ -38,7 +38,7 @@ export function ValueFact({ answer: { data, problem }, rule }) {
   }
   const note = [
     latest.seen && !hasTooFew(latest, rule) && latest.reason,
-    `${count(latest.records, "record")} at ${moment(endOfTickMs(latest.tick))}`,
+    `${latest.records === null ? "" : `${count(latest.records, "record")} `}at ${moment(endOfTickMs(latest.tick))}`,
     latest.partial && "incomplete",
     (!data.fresh || problem) && "no newer value can be had yet",
   ];

@@ -1,11 +1,10 @@
 //! Asking why, on a laptop and on a phone.
 
-use safezone_lab::cluster::{Cluster, Node, Spec};
+use safezone_lab::cluster::{Cluster, Node};
 use serde_json::json;
 
 use super::browser::{Browser, WIDTHS};
-use super::{COORDINATOR, post};
-use crate::harness::BINARY;
+use super::{COORDINATOR, fed_once, post};
 
 const CONFIG: &str = "fields = { status.type = 'number', customer.type = 'string', path.type = 'string' }
 rule = [{ name = 'errors', value = 'mean(status >= 500)', by = ['customer'], above = 0.05, explain_by = ['status'] }]";
@@ -14,7 +13,7 @@ const PATH: &str = "/checkout/<img id=planted src=x>/confirm-the-order-and-pay-f
 
 #[tokio::test]
 async fn a_groups_page_splits_its_window_names_a_site_that_is_down_and_offers_a_command_that_works() {
-    let mut cluster = Cluster::start(Spec::new(BINARY, CONFIG, 3)).await.unwrap();
+    let mut cluster = Cluster::start(fed_once(CONFIG, 3)).await.unwrap();
     let line = |path, status| format!("{}\n", json!({"status": status, "customer": CUSTOMER, "path": path}));
     for site in 0..3 {
         post(

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use safezone_coordinator::json::FleetChange;
 use safezone_lab::bench::leader::stand_in;
-use safezone_lab::cluster::{Cluster, Node, Role, Spec, launch, wait_until};
+use safezone_lab::cluster::{Cluster, Node, Role, launch, wait_until};
 use safezone_rules::RuleSet;
 use serde_json::json;
 use tokio::task::JoinSet;
 
 use super::browser::Browser;
-use super::{COORDINATOR, command, post};
-use crate::harness::{BINARY, client};
+use super::{COORDINATOR, command, fed_once, post};
+use crate::harness::client;
 
 const SITES: usize = 800;
 const PROCESSES: usize = 3;
@@ -79,7 +79,7 @@ async fn a_bad_day_with_800_sites_and_1000_firing_groups_can_be_read() {
 }
 
 async fn start() -> (Cluster, JoinSet<()>) {
-    let mut cluster = Cluster::lay_out(Spec::new(BINARY, CONFIG, PROCESSES)).unwrap();
+    let mut cluster = Cluster::lay_out(fed_once(CONFIG, PROCESSES)).unwrap();
     let argv = &mut cluster[COORDINATOR].entry.argv;
     let flag = argv.iter().position(|flag| flag == "--sites").unwrap();
     argv[flag + 1] = SITES.to_string();
@@ -109,8 +109,8 @@ async fn the_groups_that_fire_are_listed_and_any_other_is_found(cluster: &Cluste
     browser.sees(".open", "and 992 more").await;
     open(cluster, browser, "rules/customers").await;
     browser.sees(".more", "25 of 1,000").await;
-    assert_eq!(browser.count(".groups li").await, 25);
-    browser.click(".more button").await;
+    browser.counts(".groups li", 25).await;
+    browser.click(".groups ~ .more button").await;
     browser.sees(".more", "100 of 1,000").await;
 
     browser.type_in("input", "-987").await;
@@ -158,7 +158,7 @@ async fn a_wait_is_pending(cluster: &Cluster, browser: &Browser) {
     browser.sees(".wait", "of 1 h").await;
     open(cluster, browser, "rules/patient-customers").await;
     browser.sees(".groups li", &format!("PENDING\n{HOSTILE_KEY_SHOWN}")).await;
-    assert_eq!(browser.count(".groups li").await, 1);
+    browser.counts(".groups li", 1).await;
 }
 
 async fn a_partial_finding_is_red_and_first_and_the_rest_look_calm(cluster: &Cluster, browser: &Browser) {
@@ -172,7 +172,7 @@ async fn a_partial_finding_is_red_and_first_and_the_rest_look_calm(cluster: &Clu
 
     open(cluster, browser, "fleet").await;
     browser.sees("h1", "1 of 800 sites missing").await;
-    assert_eq!(browser.count(".squares .square").await, 800);
+    browser.counts(".squares .square", 800).await;
     assert!(browser.fits().await, "the fleet is wider than a phone");
 }
 

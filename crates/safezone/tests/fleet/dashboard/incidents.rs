@@ -1,11 +1,10 @@
 //! On-call's jobs, on a laptop and on a phone.
 
-use safezone_lab::cluster::{Cluster, Spec, wait_until};
+use safezone_lab::cluster::{Cluster, wait_until};
 use serde_json::json;
 
 use super::browser::{Browser, ENTER, PATIENCE, WIDTHS};
-use super::{COORDINATOR, post};
-use crate::harness::BINARY;
+use super::{COORDINATOR, fed_once, post};
 
 const CONFIG: &str = "fields = { status.type = 'number', customer.type = 'string', path.type = 'string' }
 rule = [{ name = 'errors', value = 'mean(status >= 500)', by = ['customer', 'path'], above = 0.05 }]";
@@ -18,7 +17,7 @@ fn records(customer: &str, path: &str, failures: usize, others: usize) -> String
 
 /// Thirty customers fail at 0.5 on each of two paths, and one more at 0.1.
 async fn storm() -> (Cluster, Browser) {
-    let mut cluster = Cluster::start(Spec::new(BINARY, CONFIG, 2)).await.unwrap();
+    let mut cluster = Cluster::start(fed_once(CONFIG, 2)).await.unwrap();
     let failing =
         (0..60).map(|nth| records(&format!("shop-{:02}", nth / 2), ["/api", "/img"][nth % 2], 50, 50));
     post(&cluster, 0, records(WORST, "/api", 1, 9) + &records("calm", "/api", 0, 5)).await;
@@ -73,7 +72,7 @@ async fn each_box_searches_its_own_key_enter_opens_the_group_and_back_keeps_the_
 
         browser.back().await;
         browser.sees(".groups li", "shop-07 · /api").await;
-        assert_eq!(browser.count(".groups li").await, 1);
+        browser.counts(".groups li", 1).await;
         assert_eq!(browser.evaluate(&format!("document.querySelector({customer:?}).value")).await, "SHOP-07");
 
         browser.type_in(&customer, "nobody").await;
@@ -112,7 +111,7 @@ async fn every_incident_is_in_the_history_and_leads_to_its_chart_its_cut_and_a_c
         browser.sees(".incidents", "on the chart").await;
         browser.click(".batches summary").await;
         browser.sees(".batches tbody tr", "1 to 1").await;
-        assert_eq!(browser.count(".batches tbody tr").await, 2);
+        browser.counts(".batches tbody tr", 2).await;
         can_be_read(&browser, "incident").await;
         browser.paste_command().await;
     }

@@ -1,12 +1,11 @@
 //! Among many missing sites, on-call is sent to those that were failing.
 
-use safezone_lab::cluster::{Cluster, Node, Spec};
+use safezone_lab::cluster::{Cluster, Node};
 use serde_json::json;
 
 use super::browser::Browser;
 use super::truth::open;
-use super::{COORDINATOR, command, post};
-use crate::harness::BINARY;
+use super::{COORDINATOR, command, fed_once, post};
 
 const CONFIG: &str = "lease = '4s'
 fields = { status.type = 'number', customer.type = 'string' }
@@ -23,7 +22,7 @@ fn records(status: u32, count: usize) -> String {
 
 #[tokio::test]
 async fn the_sites_to_check_are_those_that_were_failing_and_excusing_them_is_said_to_resolve_the_page() {
-    let mut cluster = Cluster::start(Spec::new(BINARY, CONFIG, SITES)).await.unwrap();
+    let mut cluster = Cluster::start(fed_once(CONFIG, SITES)).await.unwrap();
     let browser = Browser::start(&mut cluster).await;
     for site in 0..5 {
         post(&cluster, site, records(200, 200)).await;
@@ -41,6 +40,10 @@ async fn the_sites_to_check_are_those_that_were_failing_and_excusing_them_is_sai
     browser.click(".split button").await;
     browser.sees(".card:has(.split) .more", "There are more rows than these 10").await;
     browser.reads_well("many-failing").await;
+    cluster[COORDINATOR].pause();
+    browser.sees("h1", "UNKNOWN").await;
+    cluster[COORDINATOR].resume();
+    browser.sees("h1", "FIRING").await;
     browser.click(".card:has(.split) .more button").await;
     browser.counts(".explained tbody tr", SITES as u64).await;
     assert_eq!(browser.count(".card:has(.split) .more").await, 0);
@@ -50,6 +53,11 @@ async fn the_sites_to_check_are_those_that_were_failing_and_excusing_them_is_sai
     browser.sees(".notice.OPEN strong", "Check site-8, site-7").await;
     browser.sees(".notice.OPEN .note", "site-0, site-1, site-2, site-3, site-4.").await;
     browser.reads_well("lost-and-firing").await;
+    for view in ["", "rules/errors", ACME] {
+        open(&cluster, &browser, view).await;
+        browser.sees(".notice.OPEN strong", "Check site-8, site-7").await;
+        browser.sees(".notice.OPEN p", "Other sites are still failing").await;
+    }
 
     post(&cluster, 5, records(200, 1000)).await;
     browser.sees("h1", "UNRESOLVED").await;

@@ -7,8 +7,8 @@ use serde_json::json;
 
 use super::browser::{Browser, ENTER, PATIENCE};
 use super::truth::open;
-use super::{COORDINATOR, post};
-use crate::harness::{BINARY, client};
+use super::{COORDINATOR, fed_once, post};
+use crate::harness::client;
 use crate::pages::services::Services;
 
 const CONFIG: &str = r#"
@@ -45,7 +45,7 @@ fn records(customer: &str, failures: usize, others: usize) -> String {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn on_call_finds_any_customer_and_is_shown_what_keeps_a_page_from_coming() {
     let (mut cluster, mut services) =
-        Services::start(Spec { pairs: true, ..Spec::new(BINARY, CONFIG, 2) }).await.unwrap();
+        Services::start(Spec { pairs: true, ..fed_once(CONFIG, 2) }).await.unwrap();
     let browser = Browser::start(&mut cluster).await;
     let table = "customer,error_limit,owner\nacme,0.25,ann\n";
     client(&cluster.urls(Role::Coordinator)).apply_table("customers", table.into(), false).await.unwrap();

@@ -1,12 +1,12 @@
 //! Each customer is shown as itself, with the limit that it was judged by.
 
-use safezone_lab::cluster::{Cluster, Role, Spec};
+use safezone_lab::cluster::{Cluster, Role};
 use serde_json::json;
 
 use super::browser::{Browser, ENTER};
-use super::post;
 use super::truth::open;
-use crate::harness::{BINARY, client};
+use super::{fed_once, post};
+use crate::harness::client;
 
 const CONFIG: &str = "fields = { ms.type = 'number', customer.type = 'string' }
 [[rule]]
@@ -28,7 +28,7 @@ async fn send(cluster: &Cluster, customer: &str, ms: i32) {
 
 /// `globex` is calm, `globex-eu` fires, and `no  row` would if it had a limit.
 async fn start() -> (Cluster, Browser) {
-    let mut cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await.unwrap();
+    let mut cluster = Cluster::start(fed_once(CONFIG, 1)).await.unwrap();
     let browser = Browser::start(&mut cluster).await;
     set_limit(&cluster, 20).await;
     for (customer, ms) in [("globex", 1), ("globex-eu", 50), ("no  row", 900)] {
@@ -41,11 +41,19 @@ async fn start() -> (Cluster, Browser) {
 
 #[tokio::test]
 async fn enter_opens_the_customer_that_was_typed_and_not_a_firing_one_like_it() {
-    let (_cluster, browser) = start().await;
+    let (cluster, browser) = start().await;
     browser.type_in("input", "globex").await;
     browser.press(ENTER).await;
     browser.sees("h1", "globex").await;
     assert_eq!(browser.text("h1 bdi").await, "globex");
+    browser.sees(".tag", "owner: ann").await;
+
+    send(&cluster, "globex", 500).await;
+    open(&cluster, &browser, "").await;
+    browser.counts(".open li", 2).await;
+    browser.type_in("input", "globex").await;
+    browser.counts(".found li", 2).await;
+    browser.press(ENTER).await;
     browser.sees(".tag", "owner: ann").await;
 }
 
@@ -66,6 +74,20 @@ async fn an_ended_incident_is_drawn_against_the_limit_that_paged_and_on_no_other
 }
 
 #[tokio::test]
+async fn a_customer_that_recovers_is_not_shown_with_the_value_at_which_it_fired() {
+    let (cluster, browser) = start().await;
+    browser.click(".groups a").await;
+    browser.sees(".facts div", "50.00").await;
+    let watch = "new MutationObserver(() => window.wasStale ||= !!document.querySelector('.history li:first-child .SAFE')
+        && document.querySelector('.facts div').innerText.includes('50.00')).observe(document.body, { subtree: true, childList: true })";
+    browser.evaluate(watch).await;
+    send(&cluster, "globex-eu", -50).await;
+    browser.sees(".history li", "SAFE").await;
+    browser.sees(".facts div", "0.000").await;
+    assert_eq!(browser.evaluate("window.wasStale").await, false);
+}
+
+#[tokio::test]
 async fn a_customer_with_no_limit_is_not_green_and_is_said_never_to_fire() {
     let (cluster, browser) = start().await;
     open(&cluster, &browser, "rules/each?customer=no++row").await;
@@ -76,7 +98,7 @@ async fn a_customer_with_no_limit_is_not_green_and_is_said_never_to_fire() {
 #[tokio::test]
 async fn a_key_may_have_a_name_that_every_object_of_the_browser_has() {
     let config = "fields.constructor.type = 'string'\nrule = [{ name = 'r', value = 'count()', by = ['constructor'], above = 0 }]";
-    let mut cluster = Cluster::start(Spec::new(BINARY, config, 1)).await.unwrap();
+    let mut cluster = Cluster::start(fed_once(config, 1)).await.unwrap();
     let browser = Browser::start(&mut cluster).await;
     post(&cluster, 0, json!({"constructor": "acme"}).to_string()).await;
     open(&cluster, &browser, "rules/r").await;

@@ -1,11 +1,11 @@
 //! Asking a question and trying a limit, on a laptop and on a phone.
 
-use safezone_lab::cluster::{Cluster, Spec};
+use safezone_lab::cluster::Cluster;
 use serde_json::json;
 
 use super::browser::{Browser, WIDTHS};
-use super::{COORDINATOR, post};
-use crate::harness::{BINARY, safezone};
+use super::{COORDINATOR, fed_once, post};
+use crate::harness::safezone;
 
 const FIELDS: &str = "[fields]\nstatus.type = 'number'\ncustomer.type = 'string'\n";
 const RULE: &str = "rule = [{ name = 'errors', value = 'mean(status >= 500)', where = \"customer != 'a\\\"b'\", by = ['customer'], \
@@ -14,7 +14,7 @@ const PLANTED: &str = "<img id=planted src=x> o'brien & sons";
 
 #[tokio::test]
 async fn a_rule_links_to_a_trial_of_another_limit_and_a_question_gets_its_rows() {
-    let mut cluster = Cluster::start(Spec::new(BINARY, format!("{RULE}\n{FIELDS}"), 2)).await.unwrap();
+    let mut cluster = Cluster::start(fed_once(format!("{RULE}\n{FIELDS}"), 2)).await.unwrap();
     let lines = |(customer, records, errors): (&str, usize, usize)| {
         let line = |status| format!("{}\n", json!({"status": status, "customer": customer}));
         line(503).repeat(errors) + &line(200).repeat(records - errors)
@@ -34,11 +34,13 @@ async fn a_rule_links_to_a_trial_of_another_limit_and_a_question_gets_its_rows()
         assert_eq!(browser.evaluate("document.forms.query.order.value").await, "highest");
         browser.sees("[aria-live] h2", "1 group is past this limit now").await;
         browser.type_in("[name=limit]", "0.05").await;
+        browser.counts("[aria-live] h2", 0).await;
         browser.click(".trial button").await;
         browser.sees("[aria-live] h2", "2 groups are past this limit now").await;
         browser.sees(".explained tbody", PLANTED).await;
         browser.sees("[aria-live] .facts", "errors has them already").await;
-        browser.photograph("preview").await;
+        browser.reads_well("preview").await;
+        browser.set_width(width).await;
         assert!(browser.fits().await && browser.count("#planted").await == 0);
         let file = cluster.dir().join("tried.toml");
         std::fs::write(&file, format!("{FIELDS}{}", browser.text(".tried").await)).unwrap();

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use safezone_lab::cluster::{Cluster, Node, Spec, wait_until};
+use safezone_lab::cluster::{Cluster, Node, wait_until};
 use serde_json::json;
 use tokio::time::sleep;
 
 use super::browser::{Browser, PATIENCE, WIDTHS};
-use super::{COORDINATOR, post};
-use crate::harness::BINARY;
+use super::{COORDINATOR, fed_once, post};
 
 const CONFIG: &str = "lease = '4s'
 fields = { ms.type = 'number', customer.type = 'string' }
@@ -20,7 +19,7 @@ fn record(ms: u32) -> String {
 }
 
 async fn start(settings: &str) -> (Cluster, Browser) {
-    let mut cluster = Cluster::start(Spec::new(BINARY, format!("{settings}\n{CONFIG}"), 3)).await.unwrap();
+    let mut cluster = Cluster::start(fed_once(format!("{settings}\n{CONFIG}"), 3)).await.unwrap();
     let browser = Browser::start(&mut cluster).await;
     browser.set_width(WIDTHS[0]).await;
     for site in 0..3 {
