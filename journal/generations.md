@@ -80,15 +80,23 @@ that no incident crosses into it, and that nobody leads in the old generation on
 It follows each incident that on-call is told of, and fails if none is open at any moment, if there is more than one repeat, or if an old page is left open. With `running` or `control` it allows no repeat.
 It also fails if a page fires after its resolution, resolves twice, or is notified again unchanged. All four cases pass. With etcd restored, on-call had the new page 23.5 s after the restore, under a `for` of 20 s, and the old one's resolution 3 s later.
 
+The product cannot pass the original without giving up the design. That takes either the old page's id, which is adoption, or an old page that stays open beside its successor, so that a receiver holds two pages for one incident.
+`on_call_has_a_page_open_all_through_a_restore_which_repeats_it_once_and_a_restart_never` is the repository's own test of this, behind a real Alertmanager, and allows only two sequences of notifications.
+
 A test on real processes found that `store save` still took a lost store in the second before its first claim. The API now goes by the coordinator's file until then.
 
 ## Fresh seeds
 
-Of 1,000 seeds of `sim --restores`, these are left. What is said of their causes is by reading, and none has a saved plan.
+Of 1,000 seeds of `sim --restores`, five were wrong.
 
-| Seed | Finding | Cause |
+| Seed | Finding | Cause, and what was done |
 |---|---|---|
-| 7420159 | `OnePage` | A rule is regrouped just after a restore. Its old pages wait for the whole review, and were still open when the run ended 9 s later |
-| 7420096 | `EpochsRise` | The store is wiped, `served.json` is lost and the sites are cut off, while the term is ahead of the clock. Nobody who is reached knows the last epoch |
-| 7420014 | `TrueAtCut` | Probably the checker: a key goes from FIRING through UNCERTAIN, with its incident ended, to a pending SAFE |
-| 7410369, 7410203 | `NoFalsePage`, `HeldWhenBack` | Not traced. The restore seems to have no part in them |
+| 7420159 | `OnePage` | A rule was regrouped just after a restore, and its old pages waited for the whole review, which a dead site can put off for good. A page that the store itself has was of one of its rules, so only an edit can have taken that away. It now ends with the edit, unless the store is known to lack a later one. The plan is `old-page-outlasts-a-new-by` |
+| 7420014 | `TrueAtCut` | The checker. A key had been back for its `keep_firing_for` and its incident ended, while its rule could not be SAFE yet. The checker knew of such recoveries only in a blind rule. It still asks the ledger whether there was one. The plan is `checker-key-recovers-while-its-past-is-unknown` |
+| 7420096 | `EpochsRise` | Outside the third promise's condition, and now a stated bias. Two claims in 2 s among five coordinators had put the term 6 s ahead of the clock. The store was then wiped, every `served.json` was lost, and both sites were out of reach |
+| 7410369, 7410203 | `NoFalsePage`, `HeldWhenBack` | Neither fails any more, under any of 13 timings. The rules for pages have been mended since, and which change did it was not traced |
+
+Three cures for 7420096 were weighed. Serving no term before the clock reaches it adds up to 4 s to each failover of five coordinators. Starting a minute ahead when there is no file only shifts the clock, for the next such loss.
+Waiting a lease for a site delays every new fleet and every first upgrade, and the lead of a term has no bound that a wait could rest on.
+
+Of 600 further seeds, from 7430000, one was wrong. In 7430555 a rule was SAFE again after a restore, its leader was lost 4 s later, and the next one waited out `keep_firing_for` once more. By reading, the store had neither its review nor a watermark yet. That is not mended.

@@ -60,4 +60,7 @@ So the dashboard names the unseen sites that were past the limit by themselves, 
 
 A key that has been far across for minutes is proved by floors, so the leader has no new sums of it until the review cuts it, after 40 s. The list showed that value with no age for 30 s. It now has its age from 5 s on.
 
-Two ways to make it fresh were weighed, and neither was built. Asking for the rows in view does not converge: in an ebb each falls down the list once it is fresh, and a stale one takes its place. Cutting every firing key each 10 s while someone looks would let a screen on a wall put four times the review's work on the leader, in a storm.
+Asking for the rows in view does not converge: in an ebb each falls down the list once it is fresh, and a stale one takes its place. Cutting every firing key each 10 s while someone looks would let a screen on a wall put four times the review's work on the leader, in a storm.
+
+**So the leader asks for the worst rows, as a query does.** The answer is exact, and its last row bounds every other group, so the stale ones rank after it. That is done only while a value on the screen is over 4 s older than its rule's last check,
+which takes a storm of over 200 keys that are on floors. A calm fleet, a small storm and a storm that nobody looks at cost no message. All viewers share one question, and one budget that is not on-call's own. A list that is searched is left with its ages.

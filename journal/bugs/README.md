@@ -62,7 +62,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](two-edits-prolong-the-doubt-after-a-flood.md)
 - [An upgrade from ff81bee6 pages falsely if a site is away](upgrade-beside-an-absent-site-pages.md)
 - [A site that woke from a pause paged a fall](woken-site-pages-a-fall.md)
-- [A page that is relabelled just before every coordinator dies stays open at a webhook](relabelled-page-stays-open-at-a-webhook.md)
 
 ## Limits
 
@@ -118,6 +117,8 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [With `--retire-on-stop`, a restart of a shipper paged a low total](restart-with-retire-on-stop-pages.md)
 - [A restored store was SAFE over sites that had been replaced](restore-is-safe-over-sites-that-were-replaced.md)
 - [A backup from during an incident makes the finished alert fire again](restore-revives-finished-alert.md)
+- [A page that is relabelled just before every coordinator dies stays open at a webhook](relabelled-page-stays-open-at-a-webhook.md)
+- [The end of a webhook's summary resolved Alertmanager's](webhooks-summary-resolves-alertmanagers.md)
 - [After a restore, a page whose labels have since been edited is repeated, and is not resolved](restore-strands-a-relabelled-page.md)
 - [After a restore, a failure elsewhere notified nobody](restore-swallows-a-failure-elsewhere.md)
 - [After a restore, a key pages by a limit that had been loosened](restored-row-pages-falsely.md)
