@@ -129,7 +129,8 @@ async fn an_incident_that_paged_while_a_site_was_down_does_not_page_again_when_i
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_site_that_rejects_its_records_and_one_whose_shipper_died_each_open_a_ticket() -> Result<()> {
     let config = format!("{FIELDS}{}", rule("high", 10));
-    let fleet = SmallFleet::start(Spec::new(BINARY, config, 3), &[("--input-stopped-after", "4s")]).await?;
+    // No site has input while the fleet starts, which takes a busy machine some seconds.
+    let fleet = SmallFleet::start(Spec::new(BINARY, config, 3), &[("--input-stopped-after", "12s")]).await?;
     let ship = async {
         loop {
             let _ = tokio::join!(fleet.send(0, "{\"x\": 1}\n"), fleet.send(1, "{\"x\": 1}\nnot JSON\n"));
