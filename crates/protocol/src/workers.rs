@@ -35,6 +35,9 @@ pub(crate) struct Cost {
 /// Waking threads takes about as long as dealing with this many statements.
 const LEAST_STATEMENTS: usize = 2_000;
 
+/// A job has so many keys.
+const JOB_KEYS: usize = 128;
+
 impl Workers {
     /// These, unless so many statements are not worth waking them for.
     #[must_use]
@@ -47,6 +50,17 @@ impl Workers {
         jobs.sort_by_key(|(statements, _)| std::cmp::Reverse(*statements));
         let beside_first = jobs.iter().skip(1).map(|(statements, _)| statements).sum();
         self.for_statements(beside_first).0(jobs.into_iter().map(|(_, job)| job).collect());
+    }
+
+    /// What `work` gives for each run of items, in their order. Each item takes about as long as to judge a key.
+    pub(crate) fn map_keys<T: Send, U: Send>(
+        self,
+        items: impl IntoIterator<Item = T>,
+        work: impl Fn(Vec<T>) -> U + Sync,
+    ) -> Vec<U> {
+        let mut items = items.into_iter();
+        let runs = std::iter::repeat_with(|| Vec::from_iter(items.by_ref().take(JOB_KEYS)));
+        self.map(runs.take_while(|run| !run.is_empty()).collect(), work)
     }
 
     /// What `work` gives for each item, in their order.

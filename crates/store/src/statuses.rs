@@ -1,7 +1,7 @@
 //! The changes that are still in force. They are kept whatever their age.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, PoisonError, RwLock};
 
 use safezone_protocol::store::{Alerts, GroupMap, Inheritance};
 use safezone_protocol::{AlertId, Change, Cut, Epoch, Group, Incident, SiteId, Status, Term, Tick};
@@ -42,7 +42,7 @@ struct OfRule {
 pub(crate) struct Lasting {
     statuses: Statuses,
     since: Term,
-    cuts: Mutex<UnpackedCuts>,
+    cuts: RwLock<UnpackedCuts>,
 }
 
 /// The cuts that have been read. Thousands of keys may share one.
@@ -74,7 +74,10 @@ impl Inheritance for Lasting {
         let last = self.statuses.of_group(&id.rule, &id.group).filter(|last| self.includes(last))?;
         let bare = &last.like().status.decision()?.cut;
         let key = (last.inputs_address(), bare.tick, bare.fleet_version, bare.excluded.clone());
-        let mut cuts = self.cuts.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(cut) = self.cuts.read().unwrap_or_else(PoisonError::into_inner).by_inputs.get(&key) {
+            return Some(cut.clone());
+        }
+        let mut cuts = self.cuts.write().unwrap_or_else(PoisonError::into_inner);
         if cuts.by_inputs.contains_key(&key) || cuts.inputs >= INHERITED_INPUTS_MAX {
             return cuts.by_inputs.get(&key).cloned();
         }
@@ -132,7 +135,7 @@ impl Statuses {
     /// What a new leader need not restate. It judges the keys that have a state, so the change of any other would stand
     /// for ever. If there is one, this gives nothing.
     pub(crate) fn lasting(&self, since: Term, states: &Alerts) -> Option<Lasting> {
-        let lasting = Lasting { statuses: self.clone(), since, cuts: Mutex::default() };
+        let lasting = Lasting { statuses: self.clone(), since, cuts: RwLock::default() };
         let mut rules = self.rules.iter();
         rules
             .all(|(rule, it)| states.cover(rule, &it.groups, |last| lasting.includes(last)))

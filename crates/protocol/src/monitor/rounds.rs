@@ -209,7 +209,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 keys.rules.note(*slot, prover.key(*slot));
             }
         }
-        keys.take(round, basis, &lacks, |slot| prover.id_of(slot));
+        keys.take(round, basis, &lacks, &*prover);
     }
 
     /// A time with no round is a gap if it is longer than a failover, and a `for` could have run out in it.

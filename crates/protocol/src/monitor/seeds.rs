@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use safezone_rules::{GroupKey, Rule};
 
-use super::{KEY_COST, Monitor, Prover, Slot};
+use super::watch::Watch;
+use super::{KEY_COST, Monitor, Prover, Slot, Subject};
 use crate::store::{AlertState, Alerts, Inheritance, OfGroup, StateRow};
 use crate::{AlertId, Tick};
 
@@ -21,6 +23,9 @@ pub(super) struct Seeds {
     pub changes: Option<Arc<dyn Inheritance>>,
 }
 
+/// An alert's state, and its row if it is of a key.
+type Seed<'a> = (Option<AlertState>, Option<&'a StateRow>);
+
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Takes over alerts until `cost` comes to `end`. True if none is left.
     pub(super) fn seed(&mut self, saved: &Alerts, seeds: &mut Seeds, cost: &mut usize, end: usize) -> bool {
@@ -28,57 +33,70 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if !rule.is_keyed() {
             // It always has its one alert.
             let state = self.subject.names.id_of(None).and_then(|id| saved.get(&id));
-            self.take_over(None, state, seeds);
+            let slot = self.slot_for(None);
+            self.take_over(vec![(slot, (state, None))], seeds);
             return true;
         }
+        let (mut alerts, mut slots, mut next) = (Vec::new(), FixedBitSet::new(), None);
         for row in saved.from(seeds.next.clone()).take_while(|row| row.rule() == rule.name) {
             if *cost >= end {
-                seeds.next = row.id();
-                return false;
+                next = Some(row.id());
+                break;
             }
             *cost += 1;
             if self.subject.names.include(row) {
-                let slot = self.take_over(Some(key_of(&rule, row)), row.state(), seeds);
-                seeds
-                    .changes
-                    .iter()
-                    .for_each(|changes| self.take_evidence(slot, row, &**changes, seeds.ended));
+                let slot = self.slot_for(Some(&key_of(&rule, row)));
+                // Two keys with the same id count as one.
+                alerts.extend((!slots.contains(slot)).then(|| (slot, (row.state(), Some(row)))));
+                slots.grow_and_insert(slot);
                 *cost += KEY_COST;
             }
         }
-        true
+        self.take_over(alerts, seeds);
+        next.map(|next| seeds.next = next).is_none()
     }
 
-    fn take_over(&mut self, key: Option<GroupKey>, mut state: Option<AlertState>, seeds: &Seeds) -> Slot {
-        state.iter_mut().zip(self.subject.waits_through).for_each(|(state, tick)| state.catch_up(tick));
-        let slot = self.prover.slot_for(key.as_ref());
-        let mut watch = self.keys.watch_key(slot, key.as_ref(), state);
-        // See the plan `retired-site-ends-an-incident-in-the-past`.
-        if key.is_some() {
-            let edited = if watch.alert.has_new_limits() { seeds.ended } else { self.subject.watched_since };
-            watch.end_nothing_before(edited);
-        }
-        watch.judged = watch.judged.min(seeds.ended);
-        watch.alert.end_future_waits(seeds.ended);
-        watch.alert.resume_at(seeds.ended, self.subject.cadence.is_slow);
-        if seeds.are_waits_doubted {
-            watch.alert.doubt_waits(self.subject.cadence.is_slow);
-        }
+    fn slot_for(&mut self, key: Option<&GroupKey>) -> Slot {
+        let slot = self.prover.slot_for(key);
+        self.keys.rules.note(slot, key);
         slot
     }
 
-    /// Gives a key that fires the cut that it was stored with, so that floors can keep it firing. That cut must be over the
-    /// rule's present sites, and from no later than the first round.
-    fn take_evidence(&mut self, slot: Slot, row: &StateRow, changes: &dyn Inheritance, ended: Tick) {
-        if row.incident().is_none() {
-            return;
-        }
-        let (id, first_round) = (row.id(), self.subject.cadence.judged_at(ended));
-        let fits = |cut: &Arc<crate::Cut>| (self.subject.watched_since..=first_round).contains(&cut.tick);
-        if let Some((change, cut)) = changes.change_of(&id).zip(changes.cut_of(&id).filter(fits)) {
-            let rule = self.keys.rules.of(slot).clone();
-            self.keys.watch(slot, None).inherit(&rule, &change, cut, first_round);
-        }
+    fn take_over(&mut self, alerts: Vec<(Slot, Seed<'_>)>, seeds: &Seeds) {
+        let subject = &self.subject;
+        let saved = |(state, _): &mut Seed<'_>| {
+            state.iter_mut().zip(subject.waits_through).for_each(|(state, tick)| state.catch_up(tick));
+            state.take()
+        };
+        self.keys.watch_each(self.prover.workers(), alerts, saved, |(), (_, rule), watch, (_, row)| {
+            // See the plan `retired-site-ends-an-incident-in-the-past`.
+            if row.is_some() {
+                let edited = if watch.alert.has_new_limits() { seeds.ended } else { subject.watched_since };
+                watch.end_nothing_before(edited);
+            }
+            watch.judged = watch.judged.min(seeds.ended);
+            watch.alert.end_future_waits(seeds.ended);
+            watch.alert.resume_at(seeds.ended, subject.cadence.is_slow);
+            if seeds.are_waits_doubted {
+                watch.alert.doubt_waits(subject.cadence.is_slow);
+            }
+            row.into_iter().for_each(|row| take_evidence(watch, (subject, rule), row, seeds));
+            true
+        });
+    }
+}
+
+/// Gives a key that fires the cut that it was stored with, so that floors can keep it firing. That cut must be over the
+/// rule's present sites, and from no later than the first round.
+fn take_evidence(watch: &mut Watch, (subject, rule): (&Subject, &Rule), row: &StateRow, seeds: &Seeds) {
+    let Some(changes) = &seeds.changes else { return };
+    if row.incident().is_none() {
+        return;
+    }
+    let (id, first_round) = (row.id(), subject.cadence.judged_at(seeds.ended));
+    let fits = |cut: &Arc<crate::Cut>| (subject.watched_since..=first_round).contains(&cut.tick);
+    if let Some((change, cut)) = changes.change_of(&id).zip(changes.cut_of(&id).filter(fits)) {
+        watch.inherit(rule, &change, cut, first_round);
     }
 }
 

@@ -1,19 +1,23 @@
 //! Telling the store and clients what has changed for single keys.
 
-use std::cell::LazyCell;
-
 use super::KEY_COST;
 use super::Validity;
 use super::watch::Watch;
 use super::{Changes, Monitor, Prover, Scope, Slot, lacks_sums};
+use crate::status::Verdict;
+use crate::store::{AlertState, OfGroup};
 use crate::timing::{BEAT_TICKS, PATIENCE_MS};
-use crate::{Now, Reason, Status, TICK_MS};
+use crate::{AlertId, Now, Reason, Status, TICK_MS};
 
 /// The statuses wait no longer than this for a cut that is not void: the longest beat, and a query.
 const MAX_HOLD_MS: u64 = BEAT_TICKS * TICK_MS + 2 * PATIENCE_MS;
 
 /// A slice of so many keys has as many movers as one cut gets.
 const EXPLAINED_KEYS: usize = 1_024;
+
+/// More keys than this take several commits, and are published in the order of the store's tables. Each commit then changes
+/// one narrow part of those. In any other order it would have every replica copy nearly all of them.
+const SORTED_KEYS: usize = 1 << 15;
 
 /// All that a key's status depends on besides its own watch. Only when this changes is every key looked at.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -41,6 +45,17 @@ pub(super) struct Publishing {
     has_explained: bool,
 }
 
+/// What some keys have to tell.
+#[derive(Default)]
+struct News {
+    statuses: Vec<(AlertId, Verdict)>,
+    /// The key of each of those.
+    slots: Vec<Slot>,
+    states: Vec<(AlertId, Option<AlertState>)>,
+    /// Whether some state says more than that a wait goes on.
+    has_change: bool,
+}
+
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Whether the statuses can wait for the next cut, if the last lacked a site's sums although nothing is in doubt.
     ///
@@ -65,8 +80,16 @@ impl<P: Prover + ?Sized> Monitor<P> {
             self.keys.change_all(|_, _| {});
         }
         self.keys.touch_lagging_waits();
-        let touched = self.keys.watches_mut().take_touched().into_iter();
-        Publishing { touched, can_wait: self.can_wait(now), has_explained: false }
+        let mut touched = self.keys.watches_mut().take_touched();
+        if touched.len() > SORTED_KEYS {
+            let digest = |slot| Some(self.subject.names.id_of(self.prover.key(slot))?.group.digest());
+            let with_digests =
+                |some: Vec<Slot>| Vec::from_iter(some.into_iter().map(|it| (digest(it).unwrap_or(0), it)));
+            let mut sorted = self.prover.workers().map_keys(touched, with_digests).concat();
+            sorted.sort_unstable_by_key(|(digest, _)| *digest);
+            touched = sorted.into_iter().map(|(_, slot)| slot).collect();
+        }
+        Publishing { touched: touched.into_iter(), can_wait: self.can_wait(now), has_explained: false }
     }
 
     /// Publishes the next of those, until the step's cost comes to `end`. True if they were the last.
@@ -77,62 +100,28 @@ impl<P: Prover + ?Sized> Monitor<P> {
         scope: &Scope,
         changes: &mut Changes,
     ) -> bool {
-        let can_wait = progress.can_wait;
-        let is_held = |watch: &Watch| can_wait && lacks_sums(&watch.flaw) && watch.last_cut().is_none();
-        let (names, round, watches) = (&self.subject.names, self.keys.round(), self.keys.watches_mut());
-        let (mut touched, mut statuses) = (Vec::new(), Vec::new());
-        while changes.cost < end
-            && let Some(slot) = progress.touched.next()
-        {
-            touched.push(slot);
-            changes.cost += 1;
-            let Some(mut watch) = watches.publishing(slot).filter(|watch| !is_held(watch)) else { continue };
-            if let Some(verdict) = watch.publish(names.rule(), self.blindness.as_ref(), scope) {
-                let is_certain = !matches!(verdict.status, Status::Uncertain { .. });
-                assert!(
-                    !is_certain || (self.doubt.is_none() && scope.missing.is_empty()),
-                    "a site is in doubt"
-                );
-                statuses.push((slot, verdict));
-                changes.cost += KEY_COST;
-            }
-        }
-        let decisions = statuses.iter_mut().filter_map(|(slot, it)| Some((*slot, it.status.decision_mut()?)));
-        let has_explained =
-            self.prover.explain(decisions.filter(|_| !progress.has_explained).collect(), scope);
-        progress.has_explained |= has_explained && self.prover.slice() >= EXPLAINED_KEYS;
-        for (slot, decision) in statuses
-            .iter()
-            .filter_map(|(slot, it)| Some((*slot, it.status.decision().filter(|it| it.across)?)))
-        {
-            watches.publishing(slot).into_iter().for_each(|mut watch| watch.note_movers(&decision.movers));
-        }
-        let mut statuses = statuses.into_iter().peekable();
-        changes.statuses.reserve(statuses.len());
-        for slot in touched {
-            let id = LazyCell::new(|| names.id_of(self.prover.key(slot)));
-            if let Some((_, verdict)) = statuses.next_if(|(of, _)| *of == slot) {
-                changes.statuses.extend(Option::clone(&id).map(|id| (id, verdict)));
-            }
-            let kept_up_at = self.keys.kept_up_at(slot).max(self.subject.waits_through.unwrap_or_default());
-            let Some(mut watch) = self.keys.watches_mut().publishing(slot) else { continue };
-            // The state of a key that was cut since the last round depends on when the next comes.
-            if is_held(&watch) || watch.judged > round {
-                watch.keep_touched();
-            }
-            if !is_held(&watch)
-                && let Some(state) = watch.take_state(names.rule(), round, kept_up_at)
-            {
-                // A wait that only goes on is no news.
-                if state
-                    .as_ref()
-                    .is_none_or(|it| it.waits_through().is_none() || it.pending_since() >= Some(round))
-                {
-                    let rounds = if names.rule().is_keyed() { 2 } else { 0 };
-                    self.absences.words.note_change(round + rounds * self.subject.cadence.interval);
+        let (can_wait, first, mut slots) = (progress.can_wait, changes.statuses.len(), Vec::new());
+        while changes.cost < end && progress.touched.len() > 0 {
+            let some = Vec::from_iter(
+                progress.touched.by_ref().take(((end - changes.cost) / (1 + KEY_COST)).max(1)),
+            );
+            changes.cost += some.len();
+            for mut news in self.news_of(some, can_wait, scope) {
+                changes.cost += KEY_COST * news.slots.len();
+                slots.append(&mut news.slots);
+                changes.statuses.append(&mut news.statuses);
+                changes.states.append(&mut news.states);
+                if news.has_change {
+                    let rounds = if self.rule().is_keyed() { 2 } else { 0 };
+                    self.absences
+                        .words
+                        .note_change(self.keys.round() + rounds * self.subject.cadence.interval);
                 }
-                changes.states.extend(Option::clone(&id).map(|id| (id, state)));
             }
+        }
+        if !progress.has_explained {
+            let has_explained = self.explain(&slots, &mut changes.statuses[first..], scope);
+            progress.has_explained = has_explained && self.prover.slice() >= EXPLAINED_KEYS;
         }
         if progress.touched.len() > 0 {
             return false;
@@ -143,5 +132,53 @@ impl<P: Prover + ?Sized> Monitor<P> {
             self.keys.waits_through().map(|it| it.max(self.subject.waits_through.unwrap_or_default()));
         self.summarize(scope);
         true
+    }
+
+    /// Has workers find what some keys have to tell clients and the store.
+    fn news_of(&mut self, slots: Vec<Slot>, can_wait: bool, scope: &Scope) -> Vec<News> {
+        let Self { subject, keys, prover, doubt, blindness, .. } = self;
+        let (rule, round, waits_through) = (subject.names.rule(), keys.round(), subject.waits_through);
+        let with_tick = |slot| (slot, keys.kept_up_at(slot).max(waits_through.unwrap_or_default()));
+        let slots = slots.into_iter().map(with_tick).collect();
+        let tell = |news: &mut News, (slot, _): (Slot, &_), watch: &mut Watch, kept_up_at| {
+            if can_wait && lacks_sums(&watch.flaw) && watch.last_cut().is_none() {
+                return true;
+            }
+            let verdict = watch.publish(rule, blindness.as_ref(), scope);
+            let is_certain =
+                verdict.as_ref().is_some_and(|it| !matches!(it.status, Status::Uncertain { .. }));
+            assert!(!is_certain || (doubt.is_none() && scope.missing.is_empty()), "a site is in doubt");
+            let state = watch.take_state(rule, round, kept_up_at);
+            let is_change =
+                |it: &AlertState| it.waits_through().is_none() || it.pending_since() >= Some(round);
+            news.has_change |= state.as_ref().is_some_and(|state| state.as_ref().is_none_or(is_change));
+            if (verdict.is_some() || state.is_some())
+                && let Some(id) = subject.names.id_of(prover.key(slot))
+            {
+                news.states.extend(state.map(|state| (id.clone(), state)));
+                news.slots.extend(verdict.is_some().then_some(slot));
+                news.statuses.extend(verdict.map(|verdict| (id, verdict)));
+            }
+            // The state of a key that was cut since the last round depends on when the next comes.
+            watch.judged > round
+        };
+        keys.watch_each(prover.workers(), slots, |_| None, tell)
+    }
+
+    /// Adds to the statuses of these keys which sites moved their values. True if it has done so for any.
+    fn explain(&mut self, slots: &[Slot], statuses: &mut [(AlertId, Verdict)], scope: &Scope) -> bool {
+        let all = slots.iter().zip(&mut *statuses);
+        let decisions = all.filter_map(|(slot, (_, it))| Some((*slot, it.status.decision_mut()?)));
+        let has_explained = self.prover.explain(decisions.collect(), scope);
+        for (slot, (_, verdict)) in slots.iter().zip(statuses) {
+            if let Some(found) = verdict.status.decision().filter(|it| it.across && !it.movers.is_empty()) {
+                self.keys
+                    .watches_mut()
+                    .publishing(*slot)
+                    .iter_mut()
+                    .for_each(|it| it.note_movers(&found.movers));
+            }
+        }
+        has_explained
     }
 }

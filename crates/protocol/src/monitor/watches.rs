@@ -7,8 +7,8 @@ use fixedbitset::FixedBitSet;
 
 use super::prover::Slot;
 use super::watch::Watch;
-use crate::Tick;
 use crate::status::Gist;
+use crate::{Tick, Workers};
 
 /// Something that is so of some watches. Only the first is ever so of an idle one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,12 +48,13 @@ struct Place {
     marks: u16,
     next_cut: Option<Tick>,
     wait_ends: Option<Tick>,
+    is_steady: bool,
 }
 
 impl Place {
     fn of(watch: &Watch) -> Self {
         if watch.is_idle() {
-            return Self { marks: 1 << Mark::Idle as u16, ..Self::default() };
+            return Self { marks: 1 << Mark::Idle as u16, is_steady: watch.is_steady(), ..Self::default() };
         }
         let (alert, shown) = (&watch.alert, watch.shown.gist);
         let marks = [
@@ -74,6 +75,7 @@ impl Place {
             marks: marks.into_iter().map(|(mark, is_so)| u16::from(is_so) << mark as u16).sum(),
             next_cut: watch.last_cut().and_then(|_| watch.wait_ends()),
             wait_ends: watch.wait_ends().filter(|_| watch.flaw.is_none()),
+            is_steady: watch.is_steady(),
         }
     }
 }
@@ -82,6 +84,18 @@ impl Place {
 struct Entry {
     watch: Watch,
     place: Place,
+}
+
+impl Entry {
+    fn new(watch: Watch) -> Box<Self> {
+        Box::new(Self { watch, place: Place::default() })
+    }
+
+    /// Its place before its last change, and after.
+    fn move_on(&mut self) -> (Place, Place) {
+        let place = Place::of(&self.watch);
+        (std::mem::replace(&mut self.place, place), place)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -100,6 +114,22 @@ struct Index {
 }
 
 impl Index {
+    fn grow(&mut self, slots: usize) {
+        for bits in [&mut self.alerts, &mut self.steady, &mut self.are_touched] {
+            bits.grow(slots);
+        }
+    }
+
+    /// A watch has been changed, and if that `touches` it, it may have news.
+    fn follow(&mut self, slot: Slot, (old, new): (Place, Place), touches: bool) {
+        self.relocate(slot, old, new);
+        self.alerts.set(slot, new.marks != 1 << Mark::Idle as u16);
+        self.steady.set(slot, new.is_steady);
+        if touches && !self.are_touched.put(slot) {
+            self.touched.push(slot);
+        }
+    }
+
     fn relocate(&mut self, slot: Slot, old: Place, new: Place) {
         if old == new {
             return;
@@ -145,22 +175,9 @@ impl DerefMut for WatchMut<'_> {
     }
 }
 
-impl WatchMut<'_> {
-    /// It is to be looked at again at the next publication, even if nothing changes it.
-    pub fn keep_touched(&mut self) {
-        self.touches = true;
-    }
-}
-
 impl Drop for WatchMut<'_> {
     fn drop(&mut self) {
-        let place = Place::of(&self.entry.watch);
-        self.index.relocate(self.slot, std::mem::replace(&mut self.entry.place, place), place);
-        self.index.alerts.set(self.slot, place.marks != 1 << Mark::Idle as u16);
-        self.index.steady.set(self.slot, self.entry.watch.is_steady());
-        if self.touches && !self.index.are_touched.put(self.slot) {
-            self.index.touched.push(self.slot);
-        }
+        self.index.follow(self.slot, self.entry.move_on(), self.touches);
     }
 }
 
@@ -186,17 +203,44 @@ impl Watches {
     }
 
     pub fn get_or_insert(&mut self, slot: Slot, new: impl FnOnce() -> Watch) -> WatchMut<'_> {
-        let new = || Box::new(Entry { watch: new(), place: Place::default() });
-        self.entries.resize_with(self.entries.len().max(slot + 1), || None);
-        self.index.alerts.grow(slot + 1);
-        self.index.steady.grow(slot + 1);
-        self.index.are_touched.grow(slot + 1);
-        WatchMut {
-            slot,
-            entry: self.entries[slot].get_or_insert_with(new),
-            index: &mut self.index,
-            touches: true,
-        }
+        self.make_room(slot + 1);
+        let entry = self.entries[slot].get_or_insert_with(|| Entry::new(new()));
+        WatchMut { slot, entry, index: &mut self.index, touches: true }
+    }
+
+    fn make_room(&mut self, slots: usize) {
+        self.entries.resize_with(self.entries.len().max(slots), || None);
+        self.index.grow(slots);
+    }
+
+    /// Has workers change the watches of many slots, each of which is listed once. One that has no watch gets a `new` one.
+    /// `change` says whether the watch may have news, and adds to what its job has found. Those are given in order.
+    pub fn change_each<T: Send, Found: Default + Send>(
+        &mut self,
+        workers: Workers,
+        items: Vec<(Slot, T)>,
+        new: impl Fn(Slot, &mut T) -> Watch + Sync,
+        change: impl Fn(&mut Found, Slot, &mut Watch, T) -> bool + Sync,
+    ) -> Vec<Found> {
+        self.make_room(items.iter().map(|(slot, _)| slot + 1).max().unwrap_or(0));
+        let lent = items.into_iter().map(|(slot, item)| (slot, self.entries[slot].take(), item));
+        let jobs = workers.map_keys(lent, |lent| {
+            let mut found = Found::default();
+            let changed = Vec::from_iter(lent.into_iter().map(|(slot, entry, mut item)| {
+                let mut entry = entry.unwrap_or_else(|| Entry::new(new(slot, &mut item)));
+                let touches = change(&mut found, slot, &mut entry.watch, item);
+                (slot, entry.move_on(), touches, entry)
+            }));
+            (changed, found)
+        });
+        let give_back = |(changed, found): (Vec<(Slot, _, _, _)>, Found)| {
+            for (slot, places, touches, entry) in changed {
+                assert!(Option::replace(&mut self.entries[slot], entry).is_none(), "a slot is listed twice");
+                self.index.follow(slot, places, touches);
+            }
+            found
+        };
+        jobs.into_iter().map(give_back).collect()
     }
 
     /// Whether a slot has a watch that is not idle. This reads one bit, and not the watch.

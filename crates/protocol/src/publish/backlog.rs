@@ -27,8 +27,9 @@ type StateUpdate = (AlertId, Option<AlertState>);
 struct Entry {
     /// That of its alert.
     hash: u64,
-    change: Option<Change>,
-    state: Option<StateUpdate>,
+    /// These are large, and a queue that grows moves all of its entries.
+    change: Option<Box<Change>>,
+    state: Option<Box<StateUpdate>>,
 }
 
 /// What one rule has waiting.
@@ -143,7 +144,7 @@ impl Backlog {
                 .push(Entry::of(change));
         }
         for state in commit.alerts.extract_if(.., |(id, _)| rules.contains(id.rule.as_str())) {
-            by_rule.get_mut(state.0.rule.as_str()).expect("it has each of the rules").1.push(state);
+            by_rule.get_mut(state.0.rule.as_str()).expect("it has each of the rules").1.push(Box::new(state));
         }
         for (rule, (mut entries, states)) in by_rule {
             let changes = entries.len();
@@ -189,8 +190,8 @@ impl Backlog {
                 }
             }
             self.changes -= usize::from(entry.change.is_some());
-            commit.changes.extend(entry.change);
-            commit.alerts.extend(entry.state);
+            commit.changes.extend(entry.change.map(|it| *it));
+            commit.alerts.extend(entry.state.map(|it| *it));
         }
         if queue.entries.is_empty() {
             self.queues.remove(rule);
@@ -222,7 +223,7 @@ impl Queue {
         } else {
             self.entries.reserve(entries.len());
             for (entry, is_first) in entries.into_iter().zip(are_first) {
-                if is_first && entry.change.as_ref().is_some_and(is_urgent) {
+                if is_first && entry.change.as_deref().is_some_and(is_urgent) {
                     self.entries.insert(ahead, entry);
                     ahead += 1;
                 } else {
@@ -238,15 +239,15 @@ impl Queue {
 
 impl Entry {
     fn of(change: Change) -> Self {
-        Self { hash: hash_of(&change.rule, &change.group), change: Some(change), state: None }
+        Self { hash: hash_of(&change.rule, &change.group), change: Some(Box::new(change)), state: None }
     }
 
     fn group(&self) -> Option<&Group> {
-        self.change.as_ref().map(|change| &change.group).or(self.state.as_ref().map(|(id, _)| &id.group))
+        self.change.as_ref().map(|change| &change.group).or(self.state.as_deref().map(|(id, _)| &id.group))
     }
 
     fn bytes(&self) -> usize {
-        self.change.as_ref().map_or(0, bytes_of_change) + self.state.as_ref().map_or(0, bytes_of_state)
+        self.change.as_deref().map_or(0, bytes_of_change) + self.state.as_deref().map_or(0, bytes_of_state)
     }
 }
 

@@ -38,6 +38,7 @@ mod sites;
 mod small_sites;
 mod spelling;
 mod steps;
+mod survey;
 mod unread;
 mod unsent;
 mod waits;
@@ -149,7 +150,7 @@ pub(crate) struct LedgerProver {
     tick: Tick,
     phase: Phase,
     hold: hold::Hold,
-    survey: Option<settle::Survey>,
+    survey: Option<survey::Survey>,
     /// What the round's last survey found to be lacking, if that was of a storm.
     surveyed: Option<steps::Lacks>,
     deferral: deferral::Deferral,
@@ -422,6 +423,10 @@ impl Prover for LedgerProver {
 
     fn slice(&self) -> usize {
         self.slice
+    }
+
+    fn workers(&self) -> Workers {
+        self.crew.workers
     }
 
     fn may_exceed_slice(&self) -> bool {

@@ -1,17 +1,13 @@
 //! Closing a round: judging the buckets that have changed, until none is open.
 
 use std::borrow::Cow;
-use std::ops::Bound::{Excluded, Unbounded};
-
-use fixedbitset::FixedBitSet;
-use itertools::Itertools;
 
 use safezone_zones::{Condition, Side};
 
 use super::book::Marks;
-use super::findings::Listed;
 use super::proof::{KeyTally, Proof, Tally};
 use super::steps::Lacks;
+use super::survey::{Attendance, STORM_KEYS, Survey};
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, KeyId};
 use crate::monitor::prover::Round;
@@ -21,38 +17,6 @@ use crate::{Now, SiteId, Tick};
 
 /// However little else a step of the leader may do, it judges this many buckets.
 const LEAST_JUDGED: usize = 4_096;
-
-/// To survey a key is so many times less work than for the kernel to judge it.
-const SURVEYED_SLICES: usize = 2;
-
-/// With more keys across than this, or than a slice has, a survey passes over those that have not changed.
-const STORM_KEYS: usize = 500;
-
-/// It passes over so many in the time that one takes to add up.
-const PASSED_FOR_A_TALLY: usize = 8;
-
-/// What a round has of the rule's sites.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Attendance {
-    #[default]
-    Whole,
-    /// No site is missing, but it lacks some records.
-    Flawed,
-    /// Some sites are missing.
-    Partial,
-    /// Some are, and it lacks one that is present too. So it can decide nothing.
-    Void,
-}
-
-/// How far the keys that are across or have an alert have been gone through. It holds only while nothing else changes.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Survey {
-    /// The last bucket that it has had.
-    last: Option<Bucket>,
-    attendance: Attendance,
-    listed: Listed,
-    lacks: Lacks,
-}
 
 impl LedgerProver {
     /// Gives the round, unless it has been given, something is awaited, or sites must be directed first.
@@ -238,93 +202,5 @@ impl LedgerProver {
                 || is_across(&condition)
                 || condition.may_hide_a_crossing(sums)
                 || (self.has_lost_past && may_have_fired()))
-    }
-
-    /// Goes through a slice of the keys that are across or have an alert. True if that was the last.
-    fn go_on_with(&mut self, Survey { last, attendance, listed, lacks }: &mut Survey, keys: &Keys) -> bool {
-        let (attendance, room) = (*attendance, self.slice.saturating_mul(SURVEYED_SLICES));
-        let lacks_sites = matches!(attendance, Attendance::Partial | Attendance::Void);
-        // Within a slow round, the cut for a fresh value takes no message of its own.
-        let restates = self.cadence.is_slow && !self.is_revising();
-        // Floors only keep a finding as it is, whole or partial.
-        let stays_firing = |slot| {
-            attendance != Attendance::Flawed
-                && keys.is_whole(slot) != lacks_sites
-                && keys.may_fire_on_floors(slot)
-                && !(restates && keys.is_to_be_restated(slot))
-        };
-        let notable = self.notable.range((last.map_or(Unbounded, Excluded), Unbounded));
-        let named = self.named.after(last.map(|bucket| *self.hashing.ids(bucket).end()));
-        let named =
-            named.map(|(id, slot)| (self.hashing.bucket(id), keys.has_alert(slot).then_some((id, slot))));
-        let all = self
-            .book
-            .fetching(notable, |bucket| **bucket)
-            .map(|bucket| (*bucket, None))
-            .merge_by(named, |a, b| a.0 <= b.0);
-        // Fewer keys are cheap to judge at every round, which keeps their sums fresh.
-        let is_storm = attendance != Attendance::Flawed && self.notable.len() > self.slice.min(STORM_KEYS);
-        let (steady, mut work) = (if is_storm { keys.steady(lacks_sites) } else { FixedBitSet::new() }, 0);
-        for (bucket, entries) in &all.chunk_by(|(bucket, _)| *bucket) {
-            if work / PASSED_FOR_A_TALLY >= room {
-                return false;
-            }
-            (*last, work) = (Some(bucket), work + 1);
-            let mut alerts = Vec::from_iter(entries.filter_map(|(_, alert)| alert));
-            let only = if let [only] = alerts[..] { Some(only) } else { None };
-            if let Some((_, slot)) =
-                only.filter(|(_, it)| steady.contains(*it) && self.known_across.contains(*it))
-            {
-                listed.still_across.grow_and_insert(slot);
-                continue;
-            }
-            work += PASSED_FOR_A_TALLY - 1;
-            if alerts.is_empty() && !self.notable.contains(&bucket) {
-                continue;
-            }
-            let tally = self.tally(bucket);
-            let proof = self.proof_of(bucket, &tally);
-            if let ([key], true) = (&tally.keys[..], is_storm)
-                && alerts.iter().all(|(id, _)| *id == key.id)
-                && attendance != Attendance::Void
-                && let Some(slot) = only.map(|(_, slot)| slot).or_else(|| self.named.slot(key.id))
-                && (proof == Proof::Firing(key.id) || (proof == Proof::Exact && self.is_across(key)))
-            {
-                self.known_across.grow_and_insert(slot);
-            }
-            match proof {
-                Proof::Exact => {
-                    for key in tally.keys.iter().filter(|key| key.has_rows) {
-                        let has_alert = alerts.extract_if(.., |(id, _)| *id == key.id).count() > 0;
-                        if has_alert || self.is_notable(key) {
-                            match self.named.slot(key.id) {
-                                // A void cut would take the place of its last, and it would then need a query.
-                                Some(slot)
-                                    if attendance == Attendance::Void
-                                        && stays_firing(slot)
-                                        && self.is_across(key) =>
-                                {
-                                    listed.firing.push(slot)
-                                }
-                                Some(slot) => listed.exact.push((slot, Some(key.sums.to_vec()))),
-                                None => lacks.names.push(key.id),
-                            }
-                        }
-                    }
-                    listed.exact.extend(alerts.into_iter().map(|(_, slot)| (slot, None)));
-                }
-                Proof::Firing(firing)
-                    if matches!(alerts[..], [(id, slot)] if id == firing && stays_firing(slot))
-                        && !self.deserted.contains(&bucket) =>
-                {
-                    listed.firing.push(alerts[0].1);
-                    let is_stale = !self.cadence.is_slow && keys.is_to_be_restated(alerts[0].1);
-                    lacks.stale.extend(is_stale.then_some(bucket));
-                }
-                Proof::Open => {}
-                Proof::Calm | Proof::Firing(_) => lacks.open.push(bucket),
-            }
-        }
-        true
     }
 }

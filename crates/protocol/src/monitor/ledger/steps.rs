@@ -22,6 +22,9 @@ const HOPELESS_STEP: usize = 4_000_000;
 const MANY_NAMES: usize = 500;
 const NAMING_SITES: usize = 8;
 
+/// Workers choose the sites for so many names at a time.
+const NAMES_AHEAD: usize = 1 << 14;
+
 /// When more keys than this are open, few are across. If there is time, their names are asked for once that is known.
 const MOST_NAMED_AHEAD: usize = 30_000;
 
@@ -279,47 +282,79 @@ impl LedgerProver {
         // A row of zeros may outlast its key's name.
         let has_name = |site: &SiteId, id| self.row_at(*site, id).is_some_and(|sums| has_records(&sums));
         let is_in_haste = !self.cadence.is_slow && (self.rounds > 0 || !is_cheap);
-        let open = lacks.open.iter().filter(|_| is_in_haste || lacks.open.len() <= MOST_NAMED_AHEAD);
-        for &bucket in self.book.fetching(open, |bucket| **bucket) {
-            if self.named.has_any(self.hashing.ids(bucket)) {
-                continue;
-            }
-            // If what is pushed of it is across already, it is worth an order of its own.
-            let of_storm = || {
-                let tally = (!self.cadence.is_slow).then(|| self.tally(bucket))?;
-                let id = tally.keys.iter().find(|key| self.is_notable(key))?.id;
-                holders(bucket).find(|site| has_name(site, id))
-            };
-            let is_asked = |site: &SiteId| {
-                directions.contains_key(site)
-                    && !matches!(self.book.cell(bucket, *site), Some(Statement::Lends { floor: 0, .. }))
-            };
-            if let Some(site) = holders(bucket).find(is_asked).or_else(of_storm) {
-                directions.entry(site).or_default().names.push(bucket);
-            }
-        }
-        for (nth, &id) in self.book.fetching(lacks.names.iter(), |id| self.hashing.bucket(**id)).enumerate() {
-            let holders = || holders(self.hashing.bucket(id));
-            let is_named = holders().any(|site| has_name(&site, id));
-            let will_do =
-                |site: &SiteId| if is_named { has_name(site, id) } else { self.row_at(*site, id).is_some() };
-            let asked = if lacks.names.len() > MANY_NAMES && !self.cadence.is_slow {
-                let some: SmallVec<[SiteId; NAMING_SITES]> = holders().take(NAMING_SITES).collect();
-                some.get(nth % some.len().max(1)).copied().filter(will_do)
-            } else {
-                holders().find(|site| directions.contains_key(site) && will_do(site))
-            };
-            // Sites are often restarted in the order of their ids, so once some have left, the steps ask at each end in turn.
-            let from_last = self.departures.are_any() && steps.is_multiple_of(2);
-            let any = || if from_last { holders().filter(will_do).last() } else { holders().find(will_do) };
-            // Under a long `for` it can wait for a later step, in which its site may get an order.
-            let first = asked.or_else(|| any().filter(|_| !is_cheap || !self.cadence.is_slow));
-            // One that has failed to give it must not be the only one to be asked again.
-            let all =
-                if steps > self.cheap_steps() + 1 { holders().filter(will_do).collect() } else { Vec::new() };
-            let others = all.get(steps as usize % all.len().max(1)).copied();
-            for site in first.into_iter().chain(others) {
-                directions.entry(site).or_default().names.push(self.hashing.bucket(id));
+        let open = if is_in_haste || lacks.open.len() <= MOST_NAMED_AHEAD { &lacks.open[..] } else { &[] };
+        self.ask_each(
+            directions,
+            open,
+            |bucket| *bucket,
+            |directions, &bucket| {
+                if self.named.has_any(self.hashing.ids(bucket)) {
+                    return [None; 2];
+                }
+                // If what is pushed of it is across already, it is worth an order of its own.
+                let of_storm = || {
+                    let tally = (!self.cadence.is_slow).then(|| self.tally(bucket))?;
+                    let id = tally.keys.iter().find(|key| self.is_notable(key))?.id;
+                    holders(bucket).find(|site| has_name(site, id))
+                };
+                let is_asked = |site: &SiteId| {
+                    directions.contains_key(site)
+                        && !matches!(self.book.cell(bucket, *site), Some(Statement::Lends { floor: 0, .. }))
+                };
+                [holders(bucket).find(is_asked).or_else(of_storm), None]
+            },
+        );
+        let ids = Vec::from_iter(lacks.names.iter().copied().enumerate());
+        self.ask_each(
+            directions,
+            &ids,
+            |(_, id)| self.hashing.bucket(*id),
+            |directions, &(nth, id)| {
+                let holders = || holders(self.hashing.bucket(id));
+                let is_named = holders().any(|site| has_name(&site, id));
+                let will_do = |site: &SiteId| {
+                    if is_named { has_name(site, id) } else { self.row_at(*site, id).is_some() }
+                };
+                let asked = if lacks.names.len() > MANY_NAMES && !self.cadence.is_slow {
+                    let some: SmallVec<[SiteId; NAMING_SITES]> = holders().take(NAMING_SITES).collect();
+                    some.get(nth % some.len().max(1)).copied().filter(will_do)
+                } else {
+                    holders().find(|site| directions.contains_key(site) && will_do(site))
+                };
+                // Sites are often restarted in the order of their ids, so once some have left, the steps ask at each end in turn.
+                let from_last = self.departures.are_any() && steps.is_multiple_of(2);
+                let any =
+                    || if from_last { holders().filter(will_do).last() } else { holders().find(will_do) };
+                // Under a long `for` it can wait for a later step, in which its site may get an order.
+                let first = asked.or_else(|| any().filter(|_| !is_cheap || !self.cadence.is_slow));
+                // One that has failed to give it must not be the only one to be asked again.
+                let all = if steps > self.cheap_steps() + 1 {
+                    holders().filter(will_do).collect()
+                } else {
+                    Vec::new()
+                };
+                [first, all.get(steps as usize % all.len().max(1)).copied()]
+            },
+        );
+    }
+
+    /// Asks the sites that `choose` picks for the names in each item's bucket. Workers choose ahead, and that holds for as
+    /// long as no further site gets a direction.
+    fn ask_each<T: Sync>(
+        &self,
+        directions: &mut BTreeMap<SiteId, Draft>,
+        items: &[T],
+        bucket: impl Fn(&T) -> Bucket + Sync,
+        choose: impl Fn(&BTreeMap<SiteId, Draft>, &T) -> [Option<SiteId>; 2] + Sync,
+    ) {
+        for items in items.chunks(NAMES_AHEAD) {
+            let (directed, ahead) =
+                (directions.len(), self.book.map_buckets(items, &bucket, |it| choose(directions, it)));
+            for (item, ahead) in items.iter().zip(ahead) {
+                let sites = if directions.len() == directed { ahead } else { choose(directions, item) };
+                for site in sites.into_iter().flatten() {
+                    directions.entry(site).or_default().names.push(bucket(item));
+                }
             }
         }
     }

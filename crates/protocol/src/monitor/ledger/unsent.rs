@@ -3,6 +3,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::feed::Feed;
@@ -26,7 +27,8 @@ pub(super) struct Wish {
 /// What one site is about to be sent.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Draft {
-    wishes: Vec<Arc<Wish>>,
+    /// All sites share them. Each has the places of the buckets that this site has yet to be sent, which are in order.
+    wishes: Vec<(Arc<Wish>, Range<usize>)>,
     pub names: Vec<Bucket>,
     /// See [`Direction::may_wait`].
     pub may_wait: bool,
@@ -43,9 +45,12 @@ pub(super) struct Unsent {
 }
 
 impl Unsent {
-    pub fn add(&mut self, sites: Vec<SiteId>, wish: Wish) {
-        let wish = Arc::new(wish);
-        sites.into_iter().for_each(|site| self.directions.entry(site).or_default().wishes.push(wish.clone()));
+    pub fn add(&mut self, sites: Vec<SiteId>, mut wish: Wish) {
+        wish.buckets.sort_unstable();
+        let (all, wish) = (0..wish.buckets.len(), Arc::new(wish));
+        for site in sites {
+            self.directions.entry(site).or_default().wishes.push((wish.clone(), all.clone()));
+        }
     }
 
     pub fn holds_up_round(&self) -> bool {
@@ -55,7 +60,7 @@ impl Unsent {
 
 impl Draft {
     fn len(&self) -> usize {
-        self.wishes.iter().map(|wish| wish.buckets.len()).sum()
+        self.wishes.iter().map(|(_, places)| places.len()).sum()
     }
 
     /// Keeps about its `most` lowest buckets, and gives the others.
@@ -63,26 +68,32 @@ impl Draft {
         if self.len() + self.names.len() <= 2 * most {
             return None;
         }
-        let wished = self.wishes.iter().flat_map(|wish| &wish.buckets);
-        let last = *Vec::from_iter(wished.chain(&self.names).copied()).select_nth_unstable(most).1;
-        let part = |is_rest: bool| {
-            let of =
-                |all: &[Bucket]| Vec::from_iter(all.iter().copied().filter(|it| (*it > last) == is_rest));
-            let wish = |it: &Arc<Wish>| Wish { buckets: of(&it.buckets), except: it.except.clone(), ..**it };
-            (self.wishes.iter().map(wish).map(Arc::new).collect(), of(&self.names))
+        self.names.sort_unstable();
+        let up_to = |last: Bucket, buckets: &[Bucket]| buckets.partition_point(|it| *it <= last);
+        let count = |last| {
+            let wished = self.wishes.iter().map(|(wish, places)| &wish.buckets[places.clone()]);
+            wished.chain([&self.names[..]]).map(|buckets| up_to(last, buckets)).sum::<usize>()
         };
-        let (own, others) = (part(false), part(true));
-        (self.wishes, self.names) = own;
-        let mut rest = self.clone();
-        (rest.wishes, rest.names) = others;
-        Some(rest)
+        // The lowest bucket up to which there are more than that, bit by bit.
+        let last = (0..Bucket::BITS).rev().fold(Bucket::MAX, |last, bit| {
+            let lower = last & !(1 << bit);
+            if count(lower) > most { lower } else { last }
+        });
+        let split = |(wish, places): &mut (Arc<Wish>, Range<usize>)| {
+            let middle = places.start + up_to(last, &wish.buckets[places.clone()]);
+            (wish.clone(), middle..std::mem::replace(&mut places.end, middle))
+        };
+        let (wishes, names) = (self.wishes.iter_mut().map(split).collect(), up_to(last, &self.names));
+        Some(Self { wishes, names: self.names.split_off(names), may_wait: self.may_wait })
     }
 
     /// It leaves out the directives that the site follows already.
     fn into_direction(self, book: &Book, site: SiteId, tick: Tick) -> Direction {
         let (mut directives, mut names) = (Vec::with_capacity(self.len()), self.names);
-        for Wish { buckets, mode, except } in self.wishes.iter().map(|wish| &**wish) {
-            let needed = book.unfollowed(buckets, site, *mode).filter(|it| except.binary_search(it).is_err());
+        for (wish, places) in self.wishes {
+            let Wish { buckets, mode, except } = &*wish;
+            let needed =
+                book.unfollowed(&buckets[places], site, *mode).filter(|it| except.binary_search(it).is_err());
             directives.extend(needed.map(|bucket| (bucket, *mode)));
         }
         // Of two directives for one bucket, the one that asks for more counts.

@@ -1,7 +1,8 @@
 //! Which sites a round lacks, since when, and how much of each window.
 
-use std::cell::{LazyCell, OnceCell};
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use safezone_rules::{Rule, Window};
 
@@ -143,8 +144,8 @@ pub(in crate::monitor) struct Lacks<'a> {
     /// The last words of the missing sites that would not have forgotten their silent keys yet.
     remembering: Vec<&'a LastWord>,
     /// The sites in the round, in order, each with its own sums once they have been asked for.
-    parts: Vec<(SiteId, OnceCell<Rows>)>,
-    part_of: &'a dyn Fn(SiteId) -> Rows,
+    parts: Vec<(SiteId, OnceLock<Rows>)>,
+    part_of: &'a (dyn Fn(SiteId) -> Rows + Sync),
 }
 
 impl<'a> Lacks<'a> {
@@ -296,7 +297,7 @@ impl Absences {
         (rule, scope, tick): (&Rule, &Scope, Tick),
         at_hand: &[SiteId],
         gaps: &BTreeMap<SiteId, Gaps>,
-        part_of: &'a dyn Fn(SiteId) -> Rows,
+        part_of: &'a (dyn Fn(SiteId) -> Rows + Sync),
     ) -> Lacks<'a> {
         let absent = |(&site, absence): (&SiteId, &'a Absence)| {
             let is_missing = at_hand.binary_search(&site).is_err();
@@ -345,7 +346,7 @@ impl Absences {
             young: young(rule, tick, at_hand, gaps),
             dropped: self.by_site.iter().filter(|(_, it)| it.is_dropped).map(|(site, _)| *site).collect(),
             remembering: scope.missing.iter().filter_map(remembering).collect(),
-            parts: at_hand.iter().map(|site| (*site, OnceCell::new())).collect(),
+            parts: at_hand.iter().map(|site| (*site, OnceLock::new())).collect(),
             part_of,
         }
     }
