@@ -49,9 +49,9 @@ pub struct Options {
     /// Where sites and other coordinators connect
     #[arg(long, value_name = "ADDR")]
     pub link: SocketAddr,
-    /// How many changes to retain, with their cuts
-    #[arg(long, value_name = "N", default_value_t = 100_000)]
-    pub retain_changes: usize,
+    /// How many changes to retain, with their cuts [default: 100000, and all of the last 10 s]
+    #[arg(long, value_name = "N")]
+    pub retain_changes: Option<usize>,
     /// How much room they may take, in the store and in memory
     #[arg(long, value_name = "MIB", default_value_t = 64)]
     pub retain_mib: usize,
@@ -170,7 +170,8 @@ impl Options {
 
     pub(crate) fn retention(&self) -> Retention {
         Retention {
-            changes: self.retain_changes,
+            changes: self.retain_changes.unwrap_or(100_000),
+            recent_ms: if self.retain_changes.is_some() { 0 } else { 10_000 },
             bytes: self.retain_mib.saturating_mul(1 << 20),
             is_paged: true,
         }

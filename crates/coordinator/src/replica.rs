@@ -284,7 +284,7 @@ mod tests {
         let store = Store::etcd(
             Etcd::after_slow_answers(Duration::from_millis(500)).await,
             Stored::new(Rules { version: 1, set }, Arc::default()),
-            Retention { changes: 1, bytes: 1, is_paged: false },
+            Retention { changes: 1, bytes: 1, ..Retention::NONE },
         );
         let (driver, sites) = (crate::driver::channel().0, SiteViews::new(Duration::MAX));
         let (replica, began) =

@@ -13,7 +13,7 @@ use safezone_store::{LocalCopy, Retention, Step, Unpacked, Writer, Writing};
 
 const TERM: Term = Term(1_800_000_000);
 const KEYS_PER_COMMIT: usize = 12_000;
-const RETENTION: Retention = Retention { changes: 100_000, bytes: 64 << 20, is_paged: false };
+const RETENTION: Retention = Retention { changes: 100_000, bytes: 64 << 20, ..Retention::NONE };
 
 struct Rig {
     writer: Writer,

@@ -12,6 +12,9 @@ use crate::record::{Record, Stamp};
 pub struct Retention {
     /// The most changes.
     pub changes: usize,
+    /// Changes that were decided within this long of the last are kept beyond that number. A storm is stored faster than
+    /// any client reads it.
+    pub recent_ms: u64,
     /// The most bytes of changes and cuts, before compression.
     pub bytes: usize,
     /// Whether a pager reads the changes. None is then forgotten until it has.
@@ -20,10 +23,10 @@ pub struct Retention {
 
 impl Retention {
     /// Only what is in force, and the changes of the last record that had any.
-    pub const NONE: Self = Self { changes: 0, bytes: 0, is_paged: false };
+    pub const NONE: Self = Self { changes: 0, recent_ms: 0, bytes: 0, is_paged: false };
 
     /// Every change.
-    pub const ALL: Self = Self { changes: usize::MAX, bytes: usize::MAX, is_paged: false };
+    pub const ALL: Self = Self { changes: usize::MAX, recent_ms: 0, bytes: usize::MAX, is_paged: false };
 }
 
 /// Some change after the cursor is no longer held.
@@ -112,7 +115,10 @@ impl History {
 
     /// Forgets the oldest changes, but none after `spared`: no client has had the chance to read those.
     pub(crate) fn trim(&mut self, retention: Retention, spared: Epoch) {
-        while (self.changes.len() > retention.changes || self.bytes > retention.bytes)
+        let last_ms = self.changes.back().map_or(0, |last| last.like().at_unix_ms);
+        let is_old = |it: &Published| last_ms.abs_diff(it.like().at_unix_ms) >= retention.recent_ms;
+        while ((self.changes.len() > retention.changes && self.changes.front().is_some_and(is_old))
+            || self.bytes > retention.bytes)
             && let Some(oldest) = self.changes.pop_front_if(|oldest| oldest.epoch() <= spared)
         {
             self.bytes -= oldest.bytes();

@@ -70,6 +70,11 @@ impl Inheritance for Lasting {
         )
     }
 
+    fn is_calm(&self, id: &AlertId) -> bool {
+        self.statuses.of_group(&id.rule, &id.group).is_none_or(is_of_calm_key)
+            && id.group.0.iter().any(|(name, _)| is_field(name))
+    }
+
     fn cut_of(&self, id: &AlertId) -> Option<Arc<Cut>> {
         let last = self.statuses.of_group(&id.rule, &id.group).filter(|last| self.includes(last))?;
         let bare = &last.like().status.decision()?.cut;
@@ -251,7 +256,11 @@ fn is_of_calm_key(published: &Published) -> bool {
 }
 
 fn has_key(change: &Change) -> bool {
-    change.group.0.iter().any(|(name, _)| !name.starts_with("site."))
+    change.group.0.iter().any(|(name, _)| is_field(name))
+}
+
+fn is_field(name: &str) -> bool {
+    !name.starts_with("site.")
 }
 
 /// The leader ends the alert of a group that nothing watches any more with a SAFE over no site. That resolves its page, and

@@ -21,9 +21,9 @@ const QUIET_STEPS: u64 = 100;
 /// A session is given up if a message has had no answer for this long.
 const LOST_STEPS: u64 = 1_000;
 
-/// A lane queues up to this much for a standby that lags. A transcript is short, and snapshots of its streams would take
+/// The lanes together queue up to this much for a standby that lags. A transcript is short, and snapshots of its streams would take
 /// far more bytes than the burst that caused them.
-const QUEUED_BYTES: usize = 4 << 20;
+const QUEUED_BYTES: usize = 64 << 20;
 
 /// A stream's snapshots are at least this far apart, so a standby that cannot keep up costs the leader little.
 const SNAPSHOT_MS: u64 = 30_000;
@@ -103,7 +103,8 @@ impl Lacks {
                 lacks.unopened.push(lane);
                 continue;
             };
-            if !session.is_open || copy.mark == transcript.mark() || session.unsent.len() > QUEUED_BYTES {
+            let is_full = session.unsent.len() > QUEUED_BYTES / lanes.len();
+            if !session.is_open || copy.mark == transcript.mark() || is_full {
                 continue;
             }
             let since = |mark| Some(Piece::Entries(mark, transcript.since(mark)?));

@@ -29,9 +29,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let (rule, cadence) = (self.rule(), self.subject.cadence);
         let is_certain =
             self.summary.as_ref().is_some_and(|it| it.is_whole && it.reason.is_none() && !it.lacks_keys);
-        let recovery_ms = if self.keys.any(Mark::ShownAcross) { rule.keep_firing_for_ms } else { u64::MAX };
-        let wait = (rule.for_ms.min(recovery_ms) / TICK_MS).min(cadence.backlog_ticks());
-        if is_certain && self.past.cause().is_none() { wait.saturating_sub(cadence.interval) } else { 0 }
+        let grace =
+            |wait_ms: u64| (wait_ms / TICK_MS).min(cadence.backlog_ticks()).saturating_sub(cadence.interval);
+        // The next round may be long in coming, but no key can recover at its tick if all are proved to be across there.
+        let is_proved = self.still_across_at == Some(self.keys.round() + cadence.interval);
+        let of_recovery = grace(rule.keep_firing_for_ms).max(if is_proved { cadence.interval } else { 0 });
+        let ticks =
+            grace(rule.for_ms).min(if self.keys.any(Mark::ShownAcross) { of_recovery } else { u64::MAX });
+        if is_certain && self.past.cause().is_none() { ticks } else { 0 }
     }
 
     /// A round of all keys at `tick` follows one at `last`.

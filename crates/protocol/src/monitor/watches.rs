@@ -304,6 +304,10 @@ impl Watches {
         self.index.marked[mark as usize].1 > 0
     }
 
+    pub fn slots(&self, mark: Mark) -> &FixedBitSet {
+        &self.index.marked[mark as usize].0
+    }
+
     pub fn marked(&self, mark: Mark) -> impl Iterator<Item = (Slot, &Watch)> {
         let (slots, count) = &self.index.marked[mark as usize];
         slots.ones().take(*count).filter_map(|slot| Some((slot, self.get(slot)?)))

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::status::Verdict;
 use crate::store::{Alerts, Inheritance, Stored};
-use crate::{AlertId, Status};
+use crate::{AlertId, Reason, Status};
 
 /// The stored changes of the keys that this leader has yet to judge.
 #[derive(Clone, Debug, Default)]
@@ -31,12 +31,23 @@ impl Inherited {
         else {
             return false;
         };
-        let stored = unjudged.remove(&id.rule, &id.group).then(|| changes.change_of(id)).flatten();
-        stored.is_some_and(|stored| {
-            (stored.incident, &stored.holders) == (verdict.incident, &verdict.holders)
-                && are_alike(&stored.status, &verdict.status)
-        })
+        unjudged.remove(&id.rule, &id.group)
+            && match changes.change_of(id) {
+                Some(stored) => {
+                    (stored.incident, &stored.holders) == (verdict.incident, &verdict.holders)
+                        && are_alike(&stored.status, &verdict.status)
+                }
+                None => only_lacks_sites(verdict) && changes.is_calm(id),
+            }
     }
+}
+
+/// Whether it says no more than its rule does of every calm key while sites are missing. A key that is waiting out its `for`
+/// has such a verdict, and so has one that lately recovered.
+fn only_lacks_sites(verdict: &Verdict) -> bool {
+    matches!(verdict.status, Status::Uncertain { reason: Reason::MissingSites, .. })
+        && verdict.incident.is_none()
+        && verdict.is_calm()
 }
 
 /// Whether they differ only in what moves without a change: the value, the cut, and which sites are missing.

@@ -148,6 +148,7 @@ impl Rig {
                     recover_at: None,
                 },
                 mirrored: None,
+                takes_parts: false,
                 every_round: false,
                 credit: 10 + self.failing as u64,
                 window: 1 << 20,

@@ -16,6 +16,7 @@ const RECOLLECTION: u8 = 16;
 const MISREAD_SINCE: u8 = 21;
 const RECOVER_AT: u8 = 22;
 const TENURE: u8 = 23;
+const TAKES_PARTS: u8 = 49;
 
 /// The appended fields of a message.
 pub trait Appendix {
@@ -119,6 +120,8 @@ impl Appendix for ToSite {
                 let numbers =
                     order.ledgers.iter().filter_map(|(rule, it)| Some((*rule, it.terms.recover_at?)));
                 writer.append(RECOVER_AT, &BTreeMap::from_iter(numbers));
+                let ledgers = order.ledgers.iter().filter(|(_, it)| it.takes_parts);
+                writer.append(TAKES_PARTS, &Vec::from_iter(ledgers.map(|(rule, _)| *rule)));
             }
             Self::Witness(stored) => stored.put_appendix(writer),
             _ => {}
@@ -135,6 +138,13 @@ impl Appendix for ToSite {
                     .ledgers
                     .iter_mut()
                     .for_each(|(rule, it)| it.terms.recover_at = numbers.get(rule).copied());
+                let mut rules: Vec<RuleIndex> =
+                    reader.appended(TAKES_PARTS, |it| it.section_list(Reader::section))?;
+                rules.sort_unstable();
+                order
+                    .ledgers
+                    .iter_mut()
+                    .for_each(|(rule, it)| it.takes_parts = rules.binary_search(rule).is_ok());
                 Ok(())
             }
             Self::Witness(stored) => stored.get_appendix(reader),

@@ -59,10 +59,11 @@ fn settled_keys_are_served_while_the_keys_of_a_storm_are_being_stored() {
 /// The leader reads no later statements until the round is over, so that round is the last that can prove anything.
 #[test]
 fn settled_keys_are_served_from_the_round_in_which_the_keys_of_a_storm_are_being_cut() {
-    for (options, round_tenths) in [("", 15), ("for = '10s'", 90)] {
-        let service = service(options, slow_to_cut, 600);
-        assert!(service.iter().all(|(by_key, _)| *by_key >= round_tenths), "{service:?} under {options:?}");
-    }
+    let quick = service("", slow_to_cut, 600);
+    assert!(quick.iter().all(|(by_key, _)| *by_key >= 15), "{quick:?}");
+    // The last round that closes is served until 59 s, and the next until 68 s: by a key's lease, and later by its rule's.
+    let slow = service("for = '10s'", slow_to_cut, 600);
+    assert!(slow.iter().all(|(by_key, silences)| *by_key > 0 && *silences <= 1_000 - 680), "{slow:?}");
 }
 
 #[test]

@@ -326,9 +326,7 @@ fn a_slow_rule_is_served_while_the_keys_of_a_storm_are_being_cut() {
     assert!(progress(&mut stage).is_served, "no status");
 }
 
-/// See journal/bugs/keyed-rules-fall-behind-at-the-target.md.
 #[test]
-#[should_panic(expected = "no status")]
 fn a_key_that_goes_on_firing_is_served_while_the_keys_of_a_storm_are_being_cut() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '30s'")).without_policy();
     stage.set_bounds(Bounds { changes_per_step: 1, ..Default::default() });

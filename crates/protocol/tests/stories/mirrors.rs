@@ -93,12 +93,44 @@ fn mirrored_statements_prove_nothing_until_their_site_has_been_heard() {
 }
 
 #[test]
-fn a_frame_that_would_keep_a_standby_from_its_pings_is_not_mirrored() {
+fn an_update_that_would_keep_a_standby_from_its_pings_is_mirrored_in_parts() {
     let mut stage = indebted();
     (0..140_000).for_each(|nth| stage.set(2, &format!("y{nth}"), [1, 1]));
     stage.run(6_000);
-    take_over(&mut stage);
-    assert!(stage.site_bytes[0] < 2_000 && stage.site_bytes[2] > 200_000, "{:?}", stage.site_bytes);
+    assert!(stage.work_of_step.statements < 60_000, "{:?}", stage.work_of_step);
+    let bytes = take_over(&mut stage);
+    assert!(bytes < 2_000, "{bytes} bytes");
+}
+
+#[test]
+fn a_takeover_between_the_parts_of_an_update_loses_none_of_them() {
+    for steps in 0..40 {
+        let mut stage = Stage::keyed(3, ERRORS);
+        stage.set_bounds(Bounds { changes_per_step: 1, report_bytes: 2_000, ..Bounds::default() });
+        stage.run_to(5.9);
+        (0..1_500).for_each(|nth| stage.set(0, &format!("c{nth}"), [200, 100]));
+        stage.run(200 + 10 * steps);
+        stage.dead = stage.back_up().leader.map(|it| it.0);
+        stage.run(8_000);
+        assert_eq!(stage.stored_alerts(), 1_500, "after {steps} steps");
+    }
+}
+
+/// The keys that fire are at one site, so the others push them with no rows.
+#[test]
+fn a_snapshot_has_each_statement_once() {
+    let mut stage = indebted();
+    stage.loses_mirroring = true;
+    (0..1_000).for_each(|nth| stage.set(0, &format!("c{nth}"), [200, 100]));
+    change_debts(&mut stage, 70);
+    (stage.loses_mirroring, stage.mirror_bytes) = (false, 0);
+    stage.run(15_000);
+    let each = stage.mirror_bytes as f64 / (2 * (3 * DEBTS + 1_000)) as f64;
+    assert!(each < 15.0, "{each} bytes for a statement");
+    (stage.dead, stage.site_bytes) = (stage.back_up().leader.map(|it| it.0), [0; 3]);
+    stage.run(3_000);
+    assert!(stage.site_bytes.iter().all(|bytes| *bytes < 10_000), "{:?}", stage.site_bytes);
+    assert_eq!(stage.answer_for("c0"), Some("FIRING"));
 }
 
 #[test]

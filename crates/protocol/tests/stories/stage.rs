@@ -126,6 +126,8 @@ pub struct Stage {
     pub are_busy: bool,
     /// Whether all messages about the mirrors are lost.
     pub loses_mirroring: bool,
+    /// The bytes of those that have arrived.
+    pub mirror_bytes: usize,
     /// Whether the leader's heartbeats arrive without their views.
     pub loses_views: bool,
     /// Whether the store keeps the sites' high-water marks.
@@ -273,6 +275,7 @@ impl Stage {
             dead: None,
             are_busy: false,
             loses_mirroring: false,
+            mirror_bytes: 0,
             loses_views: false,
             keeps_marks: false,
             filling: false,
@@ -730,6 +733,9 @@ impl Stage {
             Packet::Peer(from, to, mut message) => {
                 if let PeerMessage::LeaderHeartbeat { view, .. } = &mut message {
                     view.take_if(|_| self.loses_views);
+                }
+                if let PeerMessage::Mirror(_) = &message {
+                    self.mirror_bytes += encode(&message).len();
                 }
                 if let PeerMessage::Down(_, relayed) = &message {
                     self.longest_relayed = self.longest_relayed.max(encode(relayed).len());

@@ -272,6 +272,28 @@ fn the_statements_that_a_new_leader_decodes_do_not_grow_with_the_keys_that_fire(
 }
 
 #[test]
+fn while_a_site_is_missing_a_new_leader_stores_nothing_of_the_keys_that_wait_or_have_recovered() {
+    let mut stage = with_firing_keys("for = '30s'\nunseen_for = '0s'", 300, true);
+    stage.run(36_000);
+    assert!(stage.has_paged());
+    (0..2).for_each(|site| (0..150).for_each(|nth| stage.set(site, &format!("c{nth}"), [200, 0])));
+    stage.run(18_000);
+    (0..2).for_each(|site| (0..100).for_each(|nth| stage.set(site, &format!("waiting-{nth}"), [200, 100])));
+    stage.run(9_000);
+    assert!(stage.is_pending("waiting-0"));
+    assert_eq!(stage.stored_alerts(), 400);
+    let before = stage.changes.len();
+    statements_of_a_takeover(&mut stage);
+    assert_eq!(stage.changes[before..].iter().filter(|change| !change.group.is_empty()).count(), 0);
+
+    stage.cut_off.clear();
+    (0..300).for_each(|nth| stage.set(2, &format!("c{nth}"), [200, 0]));
+    stage.run(20_000);
+    let last = stage.changes.iter().rfind(|it| it.group.0.iter().any(|(_, key)| key == "c0")).unwrap();
+    assert!(matches!(last.status, safezone_protocol::Status::Safe(_)), "{last:?}");
+}
+
+#[test]
 fn a_key_that_has_recovered_by_the_takeover_does_not_go_on_firing_on_its_stored_cut() {
     let mut stage = with_firing_keys("", 1_500, false);
     (0..3).for_each(|site| stage.set(site, "c7", [200, 0]));

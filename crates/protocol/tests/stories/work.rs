@@ -112,9 +112,7 @@ fn an_edit_of_the_rules_the_fleet_or_a_table_does_not_finish_a_storms_round_at_o
 }
 
 /// No standby has a mirror, so the sites state every key again. Half of the keys fire, and the others are in debt at one site.
-/// See journal/bugs/bulk-work-escapes-the-steps-budget.md.
 #[test]
-#[should_panic(expected = "a site's first frame is decoded in one step")]
 fn a_cold_start_takes_no_more_in_one_step_for_ten_times_the_keys() {
     let [few, many] = [500, 5_000].map(|keys| {
         let mut stage = Stage::keyed(1, crate::floods::ERRORS);

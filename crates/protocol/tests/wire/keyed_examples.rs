@@ -39,6 +39,7 @@ pub fn orders() -> [ToSite; 3] {
             },
             mirrored: None,
             every_round: nth == 2,
+            takes_parts: false,
             credit: 1 << 20,
             window: 4_096,
             chunk: chunk(nth),

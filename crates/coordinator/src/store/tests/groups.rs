@@ -373,3 +373,16 @@ async fn a_group_that_nothing_watches_any_more_does_not_stay_safe() {
     assert!(author.commits(Commit { changes, ..commit(5, &[]) }).await);
     assert_eq!(in_force(&author).0, [AlertId { rule: "a".into(), group: region("eu") }]);
 }
+
+#[tokio::test]
+async fn a_storm_stays_in_the_history_until_a_client_has_had_time_to_read_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut author = open(directory.path(), Retention { changes: 10, recent_ms: 1_000, ..AMPLE }).await;
+    assert!(author.claims(0, 1).await);
+    for (nth, at_unix_ms, expected) in [(0, 0, Ok(99)), (1, 999, Ok(199)), (2, 1_000, Err(Gone))] {
+        let mut commit = turn(1, 100 * nth, 100 * nth..100 * (nth + 1), true);
+        commit.changes.iter_mut().for_each(|change| change.at_unix_ms = at_unix_ms);
+        assert!(author.commits(commit).await);
+        assert_eq!(author.changes_after(epoch(1, 1)).map(|changes| changes.len()), expected);
+    }
+}

@@ -25,7 +25,7 @@ use safezone_store::{Base, CommitPlan, Gone, Retention};
 
 use super::{Store, Writer};
 
-const AMPLE: Retention = Retention { changes: 10_000, bytes: 1 << 30, is_paged: false };
+const AMPLE: Retention = Retention { changes: 10_000, bytes: 1 << 30, ..Retention::NONE };
 
 /// Rules `a` and `b`. Only `a` differs between versions.
 fn rules(version: u64) -> Rules {

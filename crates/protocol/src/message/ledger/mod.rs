@@ -32,6 +32,9 @@ pub(crate) const MAX_RESERVED: usize = 1 << 17;
 /// until it has a wider window, since all sites start together and a part is of no use.
 pub(crate) const PACKET_BYTES: usize = 1_400;
 
+/// However little a step of the leader may do, a direction or a part of an update may have this many buckets.
+pub(crate) const LEAST_PIECE: usize = 256;
+
 /// A site keeps at most this many modes from one stream to the next. Its first update has them on top of its credit.
 pub(crate) const MOST_INHERITED: usize = 1 << 20;
 
@@ -55,6 +58,8 @@ pub struct LedgerOrder {
     pub mirrored: Option<StreamMark>,
     /// Whether to send an update at every judged tick, even with no news.
     pub every_round: bool,
+    /// Whether the leader takes [an update in parts](Update::into_parts). It says so until it has heard from the stream.
+    pub takes_parts: bool,
     /// A site that has this many statements with a debt or a key makes no more unasked. It lists those keys as unwatched.
     pub credit: u64,
     /// The site may send this many bytes beyond those that `chunk` acknowledges.
@@ -173,6 +178,11 @@ pub enum Frame {
 }
 
 impl Frame {
+    /// See [`Update::is_part`].
+    pub(crate) fn is_part(&self) -> bool {
+        matches!(self, Self::Update(update) if update.is_part())
+    }
+
     /// How many statements, rows and names it has.
     pub(crate) fn size(&self) -> usize {
         match self {
@@ -201,6 +211,29 @@ pub struct Update {
     pub keys: u8,
     /// In order. Each replaces the site's statement about its bucket.
     pub changes: Vec<(Bucket, Statement)>,
+}
+
+impl Update {
+    /// Stands for the keys of a part. No table has so many.
+    const PART: u8 = u8::MAX;
+
+    /// The same in several frames of at most so many changes, since the leader and each standby decode a frame in one go.
+    /// All but the last are [parts](Self::is_part).
+    pub(crate) fn into_parts(mut self, most: usize) -> impl Iterator<Item = Self> {
+        let count = self.changes.len().div_ceil(most).max(1);
+        let (each, mut changes) =
+            (self.changes.len().div_ceil(count), std::mem::take(&mut self.changes).into_iter());
+        (1..=count).map(move |nth| Self {
+            keys: if nth < count { Self::PART } else { self.keys },
+            changes: changes.by_ref().take(each).collect(),
+            ..self.clone()
+        })
+    }
+
+    /// Whether it only has the first changes of the next update, and says nothing by itself.
+    pub(crate) fn is_part(&self) -> bool {
+        self.keys == Self::PART
+    }
 }
 
 /// A site has followed a [`Direction`].

@@ -13,27 +13,32 @@ use crate::message::ledger::{
 };
 use crate::message::mirror::Heading;
 use crate::stream::Malformed;
-use crate::wire::ledger::LeaderCodec;
+use crate::wire::ledger::{Abridged, LeaderCodec};
 use crate::{SiteId, Workers};
 
-/// A frame or a snapshot with more statements is not mirrored. A standby would read it in one go, and miss its pings.
+/// A frame with more statements is not mirrored. A standby would decode it in one go, and miss its pings.
 pub(super) const MOST_MIRRORED: usize = 1 << 17;
+
+/// The same for a snapshot, which takes no decoding.
+pub(super) const MOST_IN_SNAPSHOT: usize = 4 * MOST_MIRRORED;
 
 /// Brings a copy of one stream up to date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Piece {
     /// What it has carried since a mark.
     Entries(StreamMark, Vec<Entry>),
-    Snapshot(Box<Snapshot>),
+    /// A snapshot with its statements spelt out, as a standby takes it in, and as the last release sends it.
+    Unabridged(Layout, StreamMark, Box<LeaderCodec>, Vec<(Bucket, Statement)>),
+    /// All that it has come to.
+    Snapshot(Layout, StreamMark, Abridged),
 }
 
-/// All that a stream has come to.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Snapshot {
-    layout: Layout,
-    mark: StreamMark,
-    codec: Box<LeaderCodec>,
-    statements: Vec<(Bucket, Statement)>,
+impl Piece {
+    fn unabridged(self) -> Self {
+        let Self::Snapshot(layout, mark, abridged) = self else { return self };
+        let (codec, statements) = abridged.restore();
+        Self::Unabridged(layout, mark, codec, statements)
+    }
 }
 
 /// The leader's end of one site's stream. Its statements are in a book.
@@ -50,9 +55,9 @@ impl StreamCopy {
         Self { layout, codec: Box::new(new_codec(layout)), transcript: Transcript::starting(layout) }
     }
 
-    pub fn snapshot(&self, statements: Vec<(Bucket, Statement)>) -> Piece {
-        let (layout, mark, codec) = (self.layout, self.transcript.mark(), self.codec.clone());
-        Piece::Snapshot(Box::new(Snapshot { layout, mark, codec, statements }))
+    /// `bare` are the buckets that are pushed with no rows.
+    pub fn snapshot(&self, bare: Vec<Bucket>) -> Piece {
+        Piece::Snapshot(self.layout, self.transcript.mark(), Abridged::new(self.codec.clone(), bare))
     }
 
     /// Reads what another end of the stream has, and adds to `changes` what it states. Gives the number of buckets that it
@@ -153,8 +158,9 @@ impl LedgerCopy {
     ) -> Vec<(SiteId, Result<Piece, Malformed>)> {
         self.book.workers = workers;
         let workers = workers.for_statements(pieces.values().map(Vec::len).sum());
-        let pieces =
-            workers.map(pieces.into_iter().collect(), |(site, bytes)| (site, postcard::from_bytes(&bytes)));
+        let pieces = workers.map(pieces.into_iter().collect(), |(site, bytes)| {
+            (site, postcard::from_bytes(&bytes).map(Piece::unabridged))
+        });
         let (mut opened, mut left) = (BTreeMap::new(), Vec::new());
         for (site, piece) in pieces {
             match piece.map_err(|_| Malformed).and_then(|piece| self.open(site, piece)) {
@@ -193,8 +199,8 @@ impl LedgerCopy {
     fn open(&mut self, site: SiteId, piece: Piece) -> Result<IntoIter<Entry>, Malformed> {
         let (mark, mut entries) = match piece {
             Piece::Entries(mark, entries) => (mark, entries.into_iter()),
-            Piece::Snapshot(snapshot) => {
-                let Snapshot { layout, mark, codec, statements } = *snapshot;
+            Piece::Snapshot(..) => return self.open(site, piece.unabridged()),
+            Piece::Unabridged(layout, mark, codec, statements) => {
                 let stream = StreamCopy { layout, codec, transcript: Transcript::at(mark) };
                 self.begin(site, stream);
                 self.book.state(site, layout.pushes_all, &statements);

@@ -102,6 +102,8 @@ struct Line {
     catch_up: Option<Box<CatchUp>>,
     unread: Unread,
     asked: VecDeque<Asked>,
+    /// The first changes of the next update, in order.
+    parts: Vec<(Bucket, Statement)>,
     /// The tick of the last update, and whether another must follow at the next.
     heard: Option<(Tick, bool)>,
     /// The edition of the limits that its next update is under.
@@ -164,6 +166,7 @@ impl Line {
             catch_up: None,
             unread: Unread::default(),
             asked,
+            parts: Vec::new(),
             heard,
             is_broken,
             edition: 0,
@@ -225,13 +228,13 @@ impl Feed {
 
     /// What the stream has stated that is not in the book yet, and first whether that adds to what is.
     pub(super) fn unentered(&self) -> (bool, Vec<(Bucket, Statement)>) {
-        let Line { heard, recorder, .. } = &self.line;
+        let Line { heard, recorder, parts, .. } = &self.line;
         if heard.is_none() {
-            return (recorder.is_resumed() || recorder.offer().is_some(), Vec::new());
+            return (recorder.is_resumed() || recorder.offer().is_some(), parts.clone());
         }
         let start = self.steps.iter().rposition(|step| step.replaces);
         let updates = self.steps.range(start.unwrap_or(0)..).filter(|step| step.through.is_some());
-        (start.is_none(), updates.flat_map(|step| step.changes.iter().cloned()).collect())
+        (start.is_none(), updates.flat_map(|step| &step.changes).chain(parts).cloned().collect())
     }
 
     pub fn id(&self) -> StreamId {
@@ -298,7 +301,8 @@ impl Feed {
 
     /// Whether the site has written frames that have yet to be read.
     fn has_more(&self) -> bool {
-        self.is_in_inbox || self.line.stream.lacks_bytes() || !self.line.unread.is_empty()
+        let Line { stream, unread, parts, .. } = &self.line;
+        self.is_in_inbox || stream.lacks_bytes() || !unread.is_empty() || !parts.is_empty()
     }
 
     /// Since when a frame has lacked the ids that it withholds, on the steady clock, and its bytes.
@@ -453,7 +457,7 @@ impl Feed {
     /// The stream is of no more use.
     pub(super) fn give_up(&mut self) {
         (self.line.heard, self.line.is_broken, self.line.unread) = (None, true, Unread::default());
-        self.line.recorder = Recorder::new(self.line.recorder.copy().layout);
+        (self.line.recorder, self.line.parts) = (Recorder::new(self.line.recorder.copy().layout), Vec::new());
     }
 
     /// Call it after each report.
@@ -520,6 +524,13 @@ impl Feed {
                 Frame::Update(update) if self.line.heard.is_some_and(|(last, _)| update.tick <= last) => {
                     return Err(Malformed);
                 }
+                Frame::Update(update) if update.is_part() => self.take_part(update.changes)?,
+                Frame::Update(mut update) if !self.line.parts.is_empty() => {
+                    self.take_part(update.changes)?;
+                    update.changes = std::mem::take(&mut self.line.parts);
+                    self.take_update(report, update, true)?;
+                }
+                _ if !self.line.parts.is_empty() => return Err(Malformed),
                 Frame::Update(update) => self.take_update(report, update, true)?,
                 Frame::Reply(mut reply) => {
                     brought.names.append(&mut reply.names);
@@ -533,6 +544,14 @@ impl Feed {
             }
         }
         Ok(())
+    }
+
+    /// An update may withdraw all that a site has stated, and state as much anew.
+    fn take_part(&mut self, mut changes: Vec<(Bucket, Statement)>) -> Result<(), Malformed> {
+        let (most, parts) = (2 * self.most_held(), &mut self.line.parts);
+        let follows = parts.last().zip(changes.first()).is_none_or(|((last, _), (next, _))| last < next);
+        parts.append(&mut changes);
+        if follows && parts.len() <= most { Ok(()) } else { Err(Malformed) }
     }
 
     fn take_update(&mut self, report: Origin, update: Update, is_news: bool) -> Result<(), Malformed> {

@@ -1,17 +1,19 @@
 //! A prover's side of the mirror: what it sends the standbys, and how it begins and ends as a standby's copy.
 
-use super::copy::{LedgerCopy, MOST_MIRRORED, Piece};
+use std::collections::BTreeMap;
+
+use super::copy::{LedgerCopy, MOST_IN_SNAPSHOT, Piece};
 use super::seats::share_among;
 use super::{LedgerMonitor, LedgerProver};
 use crate::SiteId;
 use crate::event::Resumptions;
 use crate::message::Share;
-use crate::message::ledger::{Layout, StreamMark, Transcript};
+use crate::message::ledger::{Layout, Statement, StreamMark, Transcript};
 use crate::message::mirror::Heading;
 
 /// A snapshot has about so many bytes for its codec's chances, and for each statement. It also takes a look at every pushed bucket.
 const CODEC_BYTES: usize = 2 << 10;
-const STATEMENT_BYTES: usize = 32;
+const STATEMENT_BYTES: usize = 16;
 
 impl LedgerMonitor {
     pub fn heading(&self) -> Heading {
@@ -90,9 +92,13 @@ impl LedgerProver {
     pub fn snapshot(&self, site: SiteId) -> Option<(StreamMark, Piece)> {
         let feed = self.feeds.get(&site)?;
         let (adds_to_book, changes) = feed.unentered();
-        let entered = self.book.statements_of(site).filter(|_| adds_to_book);
-        let statements = Vec::from_iter(entered.chain(changes).take(MOST_MIRRORED + 1));
-        let copy = feed.recorder().copy();
-        (statements.len() <= MOST_MIRRORED).then(|| (copy.transcript.mark(), copy.snapshot(statements)))
+        // The last change of a bucket counts.
+        let changes = BTreeMap::from_iter(changes);
+        let entered = self.book.bare(site).filter(|bucket| adds_to_book && !changes.contains_key(bucket));
+        let is_bare = |statement: &Statement| matches!(statement, Statement::Pushes(rows) if rows.is_empty());
+        let unentered = changes.iter().filter(|(_, it)| is_bare(it)).map(|(bucket, _)| *bucket);
+        let (bare, copy) = (Vec::from_iter(entered.chain(unentered)), feed.recorder().copy());
+        (bare.len() + copy.codec.held() <= MOST_IN_SNAPSHOT)
+            .then(|| (copy.transcript.mark(), copy.snapshot(bare)))
     }
 }

@@ -167,6 +167,8 @@ pub(crate) struct LedgerProver {
     notable: BTreeSet<Bucket>,
     /// By slot, the keys that a survey has found alone in their buckets and across, if those have not changed since.
     known_across: FixedBitSet,
+    /// See [`Prover::still_across_at`].
+    still_across_at: Option<Tick>,
     /// The buckets that some site pushes rows of, although it does not push every key.
     pushed: BTreeSet<Bucket>,
     /// The buckets that fire on floors, and are to be cut since a site with a large part in that has left.
@@ -249,6 +251,7 @@ impl LedgerProver {
             open,
             notable,
             known_across: FixedBitSet::new(),
+            still_across_at: None,
             pushed,
             deserted: BTreeSet::new(),
             refreshed: Tick(0),
@@ -427,6 +430,10 @@ impl Prover for LedgerProver {
 
     fn workers(&self) -> Workers {
         self.crew.workers
+    }
+
+    fn still_across_at(&self) -> Option<Tick> {
+        self.still_across_at
     }
 
     fn may_exceed_slice(&self) -> bool {

@@ -33,7 +33,7 @@ impl LedgerProver {
     }
 
     /// Whether the book's totals are over the whole statements of just the present sites, at the round's tick.
-    fn has_every_statement(&self, now: Now, scope: &Scope) -> bool {
+    pub(super) fn has_every_statement(&self, now: Now, scope: &Scope) -> bool {
         let is_entered = |site: &SiteId| {
             let feed = self
                 .feeds

@@ -318,6 +318,7 @@ impl LedgerMonitor {
             terms: feed.terms(),
             mirrored: feed.recorder().offer(),
             every_round: prover.cadence.is_slow || prover.tick <= prover.orders.speak_until,
+            takes_parts: feed.stream().announced() == 0,
             credit: feed.tell_credit(prover.orders.credit),
             window: feed.window(allowance),
             chunk: feed.chunk(window, most, repeats),

@@ -77,7 +77,7 @@ impl LedgerProver {
             self.survey = Some(survey);
             return None;
         }
-        let Survey { mut listed, lacks, .. } = survey;
+        let Survey { mut listed, lacks, mut across, .. } = survey;
         self.counts.nameless = lacks.names.len();
         let needs_cut = lacks.needs_cut || !listed.exact.is_empty() || !lacks.names.is_empty();
         let lacks = Lacks { needs_cut, ..lacks };
@@ -89,6 +89,15 @@ impl LedgerProver {
         }
         let needs_step = self.needs_step(attempt, &lacks);
         if needs_step && !(is_listed && self.closes_ahead(&lacks, &mut listed, keys)) {
+            across.union_with(&listed.still_across);
+            // A key's own limit may be edited at any moment.
+            if !(across.is_clear() || self.rule.has_own_limits())
+                && (attendance == Attendance::Whole && self.silent_sites().next().is_none())
+                && (self.cadence.is_slow && keys.all_across_are_among(&across))
+                && self.has_every_statement(now, scope)
+            {
+                self.still_across_at = Some(self.tick);
+            }
             if awaits_replies {
                 self.phase = Phase::Gathering(Attempt { needs_every_reply: true, ..attempt });
             } else if !self.pass_late_round(now, attempt, &lacks, keys) {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::LedgerProver;
 use super::findings::Listed;
-use super::proof::Proof;
+use super::proof::{KeyTally, Proof};
 use super::steps::Lacks;
 use crate::message::ledger::{Bucket, KeyId};
 use crate::monitor::{Keys, Slot};
@@ -49,6 +49,8 @@ pub(super) struct Survey {
     pub attendance: Attendance,
     pub listed: Listed,
     pub lacks: Lacks,
+    /// Under a long `for`, the keys with an alert that it has looked at and found across.
+    pub across: FixedBitSet,
 }
 
 /// The keys of one bucket that have an alert.
@@ -61,6 +63,8 @@ struct Found {
     lacks: Lacks,
     /// See [`LedgerProver::known_across`].
     known_across: Vec<Slot>,
+    /// See [`Survey::across`].
+    across: Vec<Slot>,
 }
 
 impl LedgerProver {
@@ -77,7 +81,8 @@ impl LedgerProver {
             }
             found
         });
-        for Found { listed, lacks, known_across } in jobs {
+        for Found { listed, lacks, known_across, across } in jobs {
+            survey.across.extend(across);
             survey.listed.exact.extend(listed.exact);
             survey.listed.firing.extend(listed.firing);
             survey.lacks.open.extend(lacks.open);
@@ -123,7 +128,7 @@ impl LedgerProver {
         mut alerts: Alerts,
         (attendance, is_storm): (Attendance, bool),
         keys: &Keys,
-        Found { listed, lacks, known_across }: &mut Found,
+        Found { listed, lacks, known_across, across }: &mut Found,
     ) {
         // Within a slow round, the cut for a fresh value takes no message of its own.
         let restates = self.cadence.is_slow && !self.is_revising();
@@ -136,14 +141,19 @@ impl LedgerProver {
         };
         let tally = self.tally(bucket);
         let proof = self.proof_of(bucket, &tally);
+        let is_across =
+            |key: &KeyTally| proof == Proof::Firing(key.id) || (proof == Proof::Exact && self.is_across(key));
         if let ([key], true) = (&tally.keys[..], is_storm)
             && alerts.iter().all(|(id, _)| *id == key.id)
             && attendance != Attendance::Void
             && let Some(slot) = alerts.first().map(|(_, slot)| *slot).or_else(|| self.named.slot(key.id))
-            && (proof == Proof::Firing(key.id) || (proof == Proof::Exact && self.is_across(key)))
+            && is_across(key)
         {
             known_across.push(slot);
         }
+        let is_proved =
+            |id| self.cadence.is_slow && tally.keys.iter().any(|key| key.id == id && is_across(key));
+        across.extend(alerts.iter().filter(|(id, _)| is_proved(*id)).map(|(_, slot)| *slot));
         match proof {
             Proof::Exact => {
                 for key in tally.keys.iter().filter(|key| key.has_rows) {

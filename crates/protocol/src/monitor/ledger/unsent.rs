@@ -8,12 +8,9 @@ use std::sync::Arc;
 
 use super::feed::Feed;
 use super::{Book, LedgerMonitor, LedgerProver};
-use crate::message::ledger::{Bucket, Direction, Mode};
+use crate::message::ledger::{Bucket, Direction, LEAST_PIECE, Mode};
 use crate::workers::Cost;
 use crate::{Now, SiteId, Tick};
-
-/// However little a step of the leader may do, a direction may have this many buckets.
-const LEAST_PIECE: usize = 256;
 
 /// Some sites are to state some buckets in one mode.
 #[derive(Clone, Debug)]

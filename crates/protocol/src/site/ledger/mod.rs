@@ -170,7 +170,7 @@ impl Ledgers {
                     Sender::new(rule, order, self.starts - 1, earlier)
                 }
             };
-            sender.follow(order);
+            sender.follow(order, self.bounds);
             let stream = Running { rules: Arc::clone(rules), index: *index, sender, is_paused: false };
             ordered.insert((asker, rule.fingerprint), stream);
         }

@@ -13,16 +13,16 @@ use super::kept::Kept;
 use super::limits::{KnownLimits, Outcome};
 use super::line::{Heard, Line};
 use super::spared::Spared;
-use crate::Tick;
 use crate::message::RuleIndex;
 use crate::message::ledger::Window;
 use crate::message::ledger::{
-    Answer, Bucket, Chunk, Direction, Entry, Frame, Layout, LedgerOrder, LedgerReport, LimitsChange,
-    MAX_RESERVED, PACKET_BYTES, Reply, Request, Resumption, StreamId, Terms, Update,
+    Answer, Bucket, Chunk, Direction, Entry, Frame, LEAST_PIECE, Layout, LedgerOrder, LedgerReport,
+    LimitsChange, MAX_RESERVED, PACKET_BYTES, Reply, Request, Resumption, StreamId, Terms, Update,
 };
 use crate::site::history::{History, Snapshot};
 use crate::stream::Malformed;
 use crate::timing::BEAT_TICKS;
+use crate::{Bounds, Tick};
 
 /// A site that is more judged ticks behind than this skips to its latest.
 const MOST_BEHIND: u64 = 4;
@@ -81,6 +81,8 @@ pub(super) struct Sender {
     /// The bytes up to this offset need no window.
     storm_end: u64,
     every_round: bool,
+    /// An update of over twice so many changes goes in parts of that size, if the leader takes those.
+    part_size: Option<usize>,
     pub kept: Kept,
     requests: VecDeque<Request>,
     /// The last tick that was checked, and the site's own window there.
@@ -125,6 +127,7 @@ impl Sender {
             window: 0,
             storm_end: 0,
             every_round: false,
+            part_size: None,
             kept: Kept::default(),
             requests: VecDeque::new(),
             checked: None,
@@ -143,7 +146,9 @@ impl Sender {
     }
 
     /// Takes on the latest order of its stream.
-    pub fn follow(&mut self, order: &LedgerOrder) {
+    pub fn follow(&mut self, order: &LedgerOrder, bounds: Bounds) {
+        self.part_size =
+            self.part_size.or(order.takes_parts.then_some(bounds.changes_per_step.max(LEAST_PIECE)));
         (self.window, self.every_round) = (order.window, order.every_round);
         self.book.credit = usize::try_from(order.credit).unwrap_or(usize::MAX);
         self.take(&order.chunk);
@@ -275,7 +280,8 @@ impl Sender {
             }
             Some(_) => return,
         };
-        self.write(&Frame::Update(update), urgency);
+        let most = self.part_size.filter(|size| update.changes.len() / 2 > *size).unwrap_or(usize::MAX);
+        update.into_parts(most).for_each(|part| self.write(&Frame::Update(part), urgency));
         if let Some(Line { stream, .. }) = self.line.as_ref().filter(|_| is_storm) {
             self.storm_end = stream.acked() + stream.unacked().min(STORM_BYTES);
         }

@@ -60,6 +60,7 @@ impl Rig {
             terms,
             mirrored: None,
             every_round: false,
+            takes_parts: false,
             credit: u64::MAX,
             window: 1 << 30,
             chunk: Default::default(),

@@ -27,7 +27,7 @@ type Change = (Bucket, Statement);
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Frames {
     shape: Shape,
-    held: Held,
+    pub held: Held,
     /// Those that have not been answered, the oldest first. An answer need not name their buckets again.
     directions: VecDeque<Vec<(Bucket, Mode)>>,
     queries: VecDeque<Vec<Bucket>>,

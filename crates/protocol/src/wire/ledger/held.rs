@@ -29,6 +29,12 @@ pub struct Place {
     pub slot: u32,
 }
 
+impl Place {
+    fn bits(self) -> u32 {
+        u32::from(self.class) << SLOT_BITS | self.slot
+    }
+}
+
 /// The bits of a place that hold its slot. There are fewer statements than that, since each counts as four numbers.
 const SLOT_BITS: u32 = MAX_NUMBERS.ilog2();
 
@@ -58,6 +64,25 @@ impl Held {
     pub fn at(&self, place: Place) -> (Bucket, Statement) {
         let packed = &self.classes[usize::from(place.class)][place.slot as usize];
         (packed.bucket(self.shape.hashing), packed.statement())
+    }
+
+    /// All of them but the withdrawn debts.
+    pub fn statements(&self) -> impl Iterator<Item = (Bucket, Statement)> {
+        let standing = self.classes[..usize::from(WITHDRAWN)].iter().flatten();
+        standing.map(|it| (it.bucket(self.shape.hashing), it.statement()))
+    }
+
+    /// Drops what follows from the statements, until it is [restored](Self::restore).
+    pub fn abridge(&mut self) {
+        self.places = Places::default();
+    }
+
+    pub fn restore(&mut self) {
+        for (class, cells) in (0..).zip(&self.classes) {
+            for (slot, cell) in (0..).zip(cells) {
+                self.places.insert(cell.bucket(self.shape.hashing), Place { class, slot }.bits());
+            }
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -139,12 +164,11 @@ impl Held {
     ) -> Result<(), WireError> {
         const TOO_MANY: WireError = WireError("a stream has too many statements");
         let Shape { hashing, dims } = self.shape;
-        let bits = |place: Place| u32::from(place.class) << SLOT_BITS | place.slot;
         self.numbers += class.map_or(0, |_| numbers_in(statement, dims));
         if let Some(place) = old {
             let (cells, slot) = (&mut self.classes[usize::from(place.class)], place.slot as usize);
             self.numbers -= numbers_in(&cells.swap_remove(slot).statement(), dims);
-            cells.get(slot).inspect(|moved| self.places.insert(moved.bucket(hashing), bits(place)));
+            cells.get(slot).inspect(|moved| self.places.insert(moved.bucket(hashing), place.bits()));
             // That one will soon be moved too.
             cells.iter().nth_back(4).inspect(|next| self.places.prefetch(next.bucket(hashing)));
             if class.is_none() {
@@ -157,7 +181,7 @@ impl Held {
         if let Some(class) = class {
             let cells = &mut self.classes[usize::from(class)];
             let slot = cells.len().try_into().map_err(|_| TOO_MANY)?;
-            self.places.insert(bucket, bits(Place { class, slot }));
+            self.places.insert(bucket, Place { class, slot }.bits());
             cells.push(Packed::new(bucket, statement));
         }
         if self.numbers > MAX_NUMBERS { Err(TOO_MANY) } else { Ok(()) }

@@ -3,6 +3,7 @@
 //! Each end of a stream has a codec, which learns from all that the stream has carried. So every frame must be decoded
 //! once and in order, and a new stream needs new codecs. After an error the stream is of no more use.
 
+mod abridged;
 mod arithmetic;
 mod coder;
 mod frames;
@@ -17,6 +18,7 @@ mod tests;
 mod window;
 mod withheld;
 
+pub(crate) use self::abridged::Abridged;
 use self::coder::{Chances, Coder};
 use self::frames::Frames;
 use self::requests::Requests;
@@ -139,6 +141,11 @@ impl LeaderCodec {
     /// The frame that [lacks ids](Self::lacks_ids), if they follow from a guess for each bucket.
     pub fn fill(&mut self, guess: impl Fn(Bucket) -> Option<KeyId>) -> Result<Option<Frame>, WireError> {
         Ok(self.guesser.solve(guess)?.map(|(frame, ids)| self.end.frames.fill(frame, ids)))
+    }
+
+    /// How many statements it holds.
+    pub(crate) fn held(&self) -> usize {
+        self.end.frames.held()
     }
 
     /// Whether a frame waits for the ids that it has withheld.

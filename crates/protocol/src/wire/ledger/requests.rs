@@ -20,7 +20,7 @@ pub struct Requests {
     tick: u64,
     name: Vec<u8>,
     /// The buckets that have had a directive or a query, in order.
-    directed: Vec<Bucket>,
+    pub directed: Vec<Bucket>,
     /// Those of the last request, if that was a query.
     queried: Vec<Bucket>,
     /// What the last request told the site, for its updates and for its other frames.

@@ -79,7 +79,7 @@ impl Room {
 
     pub fn note_frame(&mut self, frame: &Frame, memory: usize) {
         self.left_for_report -= memory;
-        self.has_had_update |= matches!(frame, Frame::Update(_) | Frame::Reply(_));
+        self.has_had_update |= matches!(frame, Frame::Update(_) | Frame::Reply(_)) && !frame.is_part();
         if matches!(frame, Frame::Reply(_) | Frame::Answer(_)) {
             self.owed.pop_front();
         }

@@ -52,7 +52,8 @@ impl Withholder {
     /// What to send in place of a frame's new ids, if anything.
     pub fn seal(&mut self, frame: &Frame, ids: &[KeyId], needs: [Need; 2]) -> Option<Seal> {
         self.has_sealed = false;
-        let is_urgent = self.urgency?;
+        // Each part that lacked ids would hold up the next for a round trip.
+        let is_urgent = self.urgency.filter(|_| !frame.is_part())?;
         if let Frame::Update(_) = frame {
             let [older, old] = self.updates.unwrap_or_default();
             let is_first = self.updates.replace([old, ids.len()]).is_none();
@@ -126,7 +127,8 @@ impl Guesser {
     }
 
     fn finish(&mut self, frame: Frame, ids: Vec<KeyId>, was_sealed: bool) -> (Frame, Vec<KeyId>) {
-        self.last = Some(Solved { kind: kind_of(&frame), ids: ids.clone(), was_sealed });
+        let solved = || Solved { kind: kind_of(&frame), ids: ids.clone(), was_sealed };
+        self.last = (was_sealed || !frame.is_part()).then(solved);
         (frame, ids)
     }
 

@@ -15,7 +15,7 @@ use fixedbitset::FixedBitSet;
 use prefetch_index::prefetch_index;
 
 pub(super) use self::shard::Marks;
-use self::shard::{Account, BATCH, Entry, Judged, NO_ROWS, Shard, Speaker};
+use self::shard::{Account, BATCH, Entry, Judged, Shard, Speaker};
 use self::site_set::SiteSet;
 use self::totals::Shift;
 use super::panel::{Panel, Role};
@@ -215,10 +215,9 @@ impl Book {
         self.held.iter().sum()
     }
 
-    /// A site's statements with a floor or a row, and the buckets that it pushes with no rows.
-    pub(super) fn statements_of(&self, site: SiteId) -> impl Iterator<Item = (Bucket, Statement)> {
-        let bare = self.shards.iter().flat_map(move |shard| shard.bare(site));
-        self.cells_of(site).chain(bare.map(|bucket| (bucket, NO_ROWS.clone())))
+    /// The buckets that a site pushes with no rows, in no order.
+    pub(super) fn bare(&self, site: SiteId) -> impl Iterator<Item = Bucket> {
+        self.shards.iter().flat_map(move |shard| shard.bare(site))
     }
 
     pub(super) fn digest_of(&self, site: SiteId) -> u64 {

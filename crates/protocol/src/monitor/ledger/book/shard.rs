@@ -16,7 +16,7 @@ use crate::message::ledger::{Bucket, Hashing, Mode, Places, Rows, Statement};
 pub(super) const BATCH: usize = 32;
 
 /// What a site states that is among a bucket's pushers, and not among its holders.
-pub(super) static NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
+static NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
 
 /// What the prover last found a bucket to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
