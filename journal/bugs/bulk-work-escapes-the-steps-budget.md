@@ -16,5 +16,7 @@ and no other large round begins until it is stored. The driver takes inputs for 
 **Cost.** A site on probation returns a step later. An edit in a storm is answered only once the round has ended, but other rules now go on meanwhile.
 
 **What is left.** An edit still looks once at each stored alert, and one that redefines a rule hands all of that rule's alerts over in one step.
-A frame is decoded whole, and at a cold start a site's first has all of its statements. `a_cold_start_takes_no_more_in_one_step_for_ten_times_the_keys` is expected to fail for that:
-ten times the keys take 5,017 statements in one step where they took 501, and no more looks at keys. There was no time to try decoding a frame in parts.
+A site's last word of a rule is also taken down in one step, which takes over a second with a million alerts.
+
+**A first frame was decoded whole**, and at a cold start it has all of a site's statements. In `a_cold_start_takes_no_more_in_one_step_for_ten_times_the_keys`, ten times the keys took 5,017 statements
+in one step where they took 501. A site now sends a large update in parts, and that test passes.
