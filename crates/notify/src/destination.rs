@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -22,6 +22,12 @@ const COMPLAIN_EVERY_MS: u64 = 60_000;
 /// A request that begins within this long of a slow answer is expected to be slow too. Any later one is not, or an old
 /// spell of slowness would delay a takeover.
 const SLOWNESS_LASTS_MS: u64 = 1500;
+
+/// A receiver that has failed every request for this long may be failing only this coordinator's.
+const SUSPECT_OWN_POSTS_MS: u64 = 20_000;
+
+/// A probe of Alertmanager is too large for one packet, as alerts are: a path can lose only the large ones.
+const PROBE_BYTES: usize = 4096;
 
 type Labels = [(&'static str, String); 1];
 
@@ -70,6 +76,8 @@ pub(crate) struct Destination {
     /// When it last answered, and about how long the slowest of its recent answers took.
     answered_ms: Arc<AtomicU64>,
     slowest_ms: Arc<AtomicU64>,
+    /// Whether this coordinator's own pages have failed in a way that another's may not.
+    are_posts_suspect: Arc<AtomicBool>,
     requests: Counter,
     failures: Counter,
     undelivered: Share,
@@ -90,6 +98,7 @@ impl Destination {
             unanswered_since_ms: Arc::default(),
             answered_ms: Arc::default(),
             slowest_ms: Arc::default(),
+            are_posts_suspect: Arc::default(),
             requests: metrics.requests.get_or_create(&labels).clone(),
             failures: metrics.failures.get_or_create(&labels).clone(),
             undelivered: share(&metrics.undelivered),
@@ -119,6 +128,28 @@ impl Destination {
             0 => 0,
             since_ms => now().steady_ms.saturating_sub(since_ms + 2 * self.slowest_ms.load(Relaxed)),
         }
+    }
+
+    /// How far a webhook lets a request get that asks for nothing. Most answer that with an error.
+    ///
+    /// A webhook can be posted nothing but pages, so only leading shows whether a coordinator's `POST` gets as far.
+    pub async fn probe_webhook(&self, timeout: Duration) -> Access {
+        let response = self.http.head(self.url.clone()).timeout(timeout).send().await;
+        let best = if self.are_posts_suspect.load(Relaxed) { Access::Denied } else { Access::Open };
+        response.map_or(Access::None, |response| Access::of(outcome_of(response.status())).min(best))
+    }
+
+    /// How far an Alertmanager lets a request get that has no alert.
+    pub async fn probe_alertmanager(&self, timeout: Duration) -> Access {
+        let request =
+            self.http.post(self.url.clone()).timeout(timeout).header(CONTENT_TYPE, "application/json");
+        let response = request.body(format!("[{:PROBE_BYTES$}]", "")).send().await;
+        response.map_or(Access::None, |response| Access::of_post(outcome_of(response.status())))
+    }
+
+    /// What became of this coordinator's pages is too old to go by.
+    pub fn forget_posts(&self) {
+        self.are_posts_suspect.store(false, Relaxed);
     }
 
     /// What it answers to a GET, if that succeeds.
@@ -171,11 +202,16 @@ impl Destination {
                 format!("{:#}", anyhow::Error::from(error.without_url())),
             ),
         };
-        if matches!(outcome, Outcome::Taken | Outcome::Refused(..401 | 402 | 404..407 | 408..500)) {
+        if Access::of_post(outcome) == Access::Open {
+            self.forget_posts();
             self.unanswered_since_ms.store(0, Relaxed);
             let took_ms = now().steady_ms.saturating_sub(now_ms);
             self.answered_ms.store(now_ms + took_ms, Relaxed);
             self.slowest_ms.store(took_ms.max(self.slowest_ms.load(Relaxed) * 3 / 4), Relaxed);
+        } else if matches!(outcome, Outcome::Refused(401 | 407))
+            || self.unanswered_ms() >= SUSPECT_OWN_POSTS_MS
+        {
+            self.are_posts_suspect.store(true, Relaxed);
         }
         let complained_ms = self.complained_ms.load(Relaxed);
         if outcome != Outcome::Taken {
@@ -189,6 +225,30 @@ impl Destination {
             tracing::info!(destination = self.name, "can page again");
         }
         outcome
+    }
+}
+
+/// How far a coordinator's requests get toward a receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Access {
+    None,
+    /// It may lack a password, or a place on a list of addresses, that other coordinators have.
+    Denied,
+    Open,
+}
+
+impl Access {
+    /// A server's error is a usual answer to `HEAD`, but not to what the receiver is there for.
+    fn of_post(outcome: Outcome) -> Self {
+        if matches!(outcome, Outcome::Refused(500..)) { Self::Denied } else { Self::of(outcome) }
+    }
+
+    fn of(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Unavailable | Outcome::TimedOut => Self::None,
+            Outcome::Refused(401 | 403 | 407) => Self::Denied,
+            Outcome::Taken | Outcome::Refused(_) => Self::Open,
+        }
     }
 }
 

@@ -46,8 +46,13 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    /// Gives entries to some more of the `owed` openings and ends. False if others have yet to get one.
-    pub fn refresh(&mut self, shelf: &Shelf, owed: [Ids; 2]) -> bool {
+    /// Gives entries to some more of the `owed` openings and ends, unless they are `held` back. False if others have yet to get one.
+    pub fn refresh(
+        &mut self,
+        shelf: &Shelf,
+        owed: [Ids; 2],
+        mut is_held: impl FnMut(&Page, Entry) -> bool,
+    ) -> bool {
         if self.entries.len() as u64 > 2 * (owed[0].len() + owed[1].len()) + SLICE as u64 {
             *self = Self::default();
         }
@@ -60,7 +65,8 @@ impl Queue {
             let ids = foremost.iter().rev().chain(new.iter().rev().filter(|id| !foremost.contains(*id)));
             for (id, page) in ids.take(SLICE).filter_map(|id| Some((id, shelf.get(id)?))) {
                 known.insert(id);
-                self.entries.insert(Entry::of(page, Event { id, is_end }));
+                let entry = Entry::of(page, Event { id, is_end });
+                self.entries.extend((!is_held(page, entry)).then_some(entry));
             }
         }
         is_whole

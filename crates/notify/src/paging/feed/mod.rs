@@ -8,6 +8,7 @@
 //! the store has that, or a new leader would page it again.
 
 mod duty;
+mod pace;
 mod replica;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,7 @@ struct Showing {
     ids: Ids,
     /// By when they will have been shown for long enough.
     due: BTreeMap<u64, Ids>,
+    overdue: Ids,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -107,7 +109,11 @@ impl Feed {
             let copied = self.copied.as_ref().and_then(|(_, pages)| pages.get(rule).cloned());
             let ended = &shelf.ended - copied.unwrap_or_default();
             let resolved = (heard.unwrap_or_default() & account.heard() & ended) | &account.remembered;
-            wanted.insert(rule.clone(), Wanted { firing, resolved });
+            let overdue = self.showing.get_mut(rule).map(|showing| {
+                showing.overdue &= &account.unsettled;
+                showing.overdue.clone()
+            });
+            wanted.insert(rule.clone(), Wanted { firing, resolved, overdue: overdue.unwrap_or_default() });
         }
         self.replicas[nth].next(now_ms, book, &wanted)
     }
@@ -131,6 +137,7 @@ impl Feed {
                     let waited_ms = end.map_or(0, |end| end.at_ms().saturating_sub(since_ms));
                     let due_ms = from_ms + waited_ms.clamp(SHOWN_MIN_MS, SHOWN_MAX_MS);
                     showing.due.entry(due_ms).or_default().insert(*id);
+                    showing.overdue.extend(page.end.is_some().then_some(*id));
                     book.account(rule, ALERTMANAGER).tried.insert(*id);
                 }
             }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::duty::Duty;
+use super::pace::{EVERY_MINUTE, Pace};
 use crate::paging::book::Book;
-use crate::paging::page::{Id, Ids};
+use crate::paging::page::{FIRST_TICKET, Id, Ids, Page};
 use crate::paging::queue::{Entry, Queue};
 use crate::paging::shelf::{Event, Shelf};
 
@@ -38,6 +39,8 @@ pub(crate) type Item = (String, Event);
 pub(super) struct Wanted {
     pub firing: Ids,
     pub resolved: Ids,
+    /// Those of the resolved that were over before they were first taken. No pace holds them back again.
+    pub overdue: Ids,
 }
 
 /// What one replica has been told of one rule.
@@ -52,6 +55,8 @@ pub(super) struct Lane {
     pub doubted: Ids,
     refused: Ids,
     queue: Queue,
+    pace: Pace,
+    paced: Vec<Entry>,
     /// Where the repeats and the tries of refused alerts go on.
     cursors: [Id; 2],
     /// How many pages it lacked at the last look, and how many resolutions.
@@ -59,8 +64,8 @@ pub(super) struct Lane {
 }
 
 impl Lane {
-    /// Queues what the replica lacks.
-    fn refresh(&mut self, book: &Book, rule: &str, wanted: &Wanted) {
+    /// Queues what the replica lacks, unless its pace holds that back.
+    fn refresh(&mut self, now_ms: u64, book: &Book, rule: &str, wanted: &Wanted) {
         self.fired &= &wanted.firing | &book.shelves[rule].ended;
         self.closed &= &wanted.resolved;
         self.changed &= &wanted.firing;
@@ -69,7 +74,22 @@ impl Lane {
             [&wanted.firing - &self.fired - &self.refused, &wanted.resolved - &self.closed - &self.refused];
         self.lacks = [owed[0].len(), owed[1].len()];
         owed[0] -= &self.doubted;
-        self.queue.refresh(&book.shelves[rule], owed);
+        let may_ask =
+            book.rule(rule).is_some_and(|it| it.is_grouped() && it.labels.contains_key(EVERY_MINUTE.0));
+        let is_held = |page: &Page, entry: Entry| {
+            let is_asked_for =
+                may_ask && page.labels(rule, entry.id).get(EVERY_MINUTE.0) == Some(EVERY_MINUTE.1);
+            let is_overdue = entry.is_end && wanted.overdue.contains(entry.id);
+            let is_held =
+                entry.id < FIRST_TICKET && self.pace.holds(is_asked_for && !is_overdue, entry.is_end);
+            self.paced.extend(is_held.then_some(entry));
+            is_held
+        };
+        self.queue.refresh(&book.shelves[rule], owed, is_held);
+        let open = usize::try_from(self.fired.difference_len(&wanted.resolved)).unwrap_or(usize::MAX);
+        if self.pace.is_due(now_ms, open, self.paced.len() + self.queue.len()) {
+            self.paced.drain(..).for_each(|entry| self.queue.insert(entry));
+        }
     }
 
     /// The next thing that the replica lacks. It is queued again unless it is taken.
@@ -149,7 +169,7 @@ impl Replica {
             if is_overdue {
                 (lane.changed, self.all_repeated_ms) = (lane.fired.clone(), now_ms);
             }
-            lane.refresh(book, rule, wanted);
+            lane.refresh(now_ms, book, rule, wanted);
         }
         self.is_unseen = false;
         let (room, firing) = (self.room(), |id| Event { id, is_end: false });

@@ -63,7 +63,7 @@ impl Lane {
     pub fn refresh(&mut self, shelf: &Shelf, account: &Account) {
         if self.version != Some(shelf.version) {
             let owed = [account.unheard.clone(), &account.unsettled & &shelf.ended];
-            self.version = self.queue.refresh(shelf, owed).then_some(shelf.version);
+            self.version = self.queue.refresh(shelf, owed, |_, _| false).then_some(shelf.version);
         }
     }
 
