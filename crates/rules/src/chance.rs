@@ -71,25 +71,34 @@ impl Rule {
     /// With none, the values are only made independent of size.
     pub fn values_if_alike(&self, own: &[i128], all: &[i128], surprise: f64) -> Option<(f64, f64)> {
         let (size, whole) = (self.condition.count(own).max(1) as f64, self.condition.count(all) as f64);
-        let sum = |nth: usize| (own[nth] as f64, all[nth] as f64);
-        // Each sum as a share of the records that it is over: those of its own window, or else those that give a site its size.
-        let evened = |nth: usize, (records, all_records): (f64, f64)| {
-            let kept = 1.0 - (surprise / self.surprise_in(nth, own, all)).sqrt().min(1.0);
-            let (own, usual) = (sum(nth).0 / records.max(1.0), sum(nth).1 / all_records.max(1.0));
-            usual + kept * (own - usual)
-        };
-        let own_sum = |nth| match self.count_beside(nth) {
-            Some(count) => evened(nth, sum(count)) * evened(count, (size, whole)) * size,
-            None => evened(nth, (size, whole)) * size,
-        };
-        let own = Vec::from_iter((0..own.len()).map(own_sum));
-        let rest = Vec::from_iter(all.iter().zip(&own).map(|(all, own)| (*all as f64) - own));
+        // A number's other sums are moved with the one whose chance is known. The rest would otherwise get a part of a failure
+        // and none of its scatter, and have the worse z-score.
+        let totals = self.recipe.tallies.iter().enumerate().filter(|(_, it)| matches!(it, Tally::Total(..)));
+        let known = totals.map(|(nth, _)| self.surprise_in(nth, own, all)).filter(|it| it.is_finite());
+        let otherwise = known.reduce(f64::max).unwrap_or(f64::INFINITY);
+        let surprise_in =
+            |nth| Some(self.surprise_in(nth, own, all)).filter(|it| it.is_finite()).unwrap_or(otherwise);
         let condition = Condition { min_records: 0, ..self.condition.clone() };
         #[expect(clippy::cast_possible_truncation, reason = "the value is only compared roughly")]
-        let value = |sums: Vec<f64>, size: f64| {
-            condition.estimate(&Vec::from_iter(sums.iter().map(|sum| (sum * whole / size).round() as i128)))
+        let value = |part: &[i128], size: f64| {
+            // Each sum as a share of the records that it is over: those of its own window, or else those that give a site its size.
+            let evened = |nth: usize, records: f64, all_records: f64| {
+                let kept = 1.0 - (surprise / surprise_in(nth)).sqrt().min(1.0);
+                let (found, usual) =
+                    (part[nth] as f64 / records.max(1.0), all[nth] as f64 / all_records.max(1.0));
+                usual + kept * (found - usual)
+            };
+            let share = |nth| match self.count_beside(nth) {
+                Some(count) => {
+                    evened(nth, part[count] as f64, all[count] as f64) * evened(count, size, whole)
+                }
+                None => evened(nth, size, whole),
+            };
+            condition
+                .estimate(&Vec::from_iter((0..all.len()).map(|nth| (share(nth) * whole).round() as i128)))
         };
-        value(own, size).zip(value(rest, whole - size)).filter(|_| size < whole)
+        let rest = Vec::from_iter(all.iter().zip(own).map(|(all, own)| all - own));
+        value(own, size).zip(value(&rest, whole - size)).filter(|_| size < whole)
     }
 
     /// The sum that counts all the records of another's window, unless that is the same sum.

@@ -349,6 +349,28 @@ fn a_quantile_a_burn_rate_and_a_z_score_seldom_blame_one_of_four_equal_sites_and
 }
 
 #[test]
+fn a_z_score_blames_the_one_site_with_slow_requests_however_steady_the_others_are() {
+    let story =
+        story_of("value = '(mean(status)[5m] - mean(status)[1h]) / stddev(status)[1h]'\nabove = 0.1", 4);
+    let rule = &story.news.stored.rules.set.rules()[0];
+    let sums_with = |slow: usize| {
+        let sum = |(name, window): (&String, &safezone_rules::Window)| {
+            let steady = (0..if window.ticks > 6000 { 3000 } else { 50 }).map(|nth| 10 + nth % 7);
+            let of = |ms: i128| match name.split('[').next().unwrap() {
+                "count" => 1,
+                "sum(status)" => ms,
+                _ => ms * ms,
+            };
+            steady.chain(vec![2000; slow]).map(of).sum::<i128>()
+        };
+        Vec::from_iter(rule.sum_names.iter().zip(&rule.windows).map(sum))
+    };
+    for (slow, blame) in [([10, 0, 0, 0], "at s0"), ([30, 0, 0, 0], "at s0"), ([11, 6, 7, 6], "everywhere")] {
+        assert_eq!(evidence_at(&story, &slow.map(sums_with)).blame.unwrap(), blame, "{slow:?}");
+    }
+}
+
+#[test]
 fn a_storm_leads_with_what_its_groups_share_and_names_the_worst() {
     let mut story = story_of(ERRORS, 3);
     for nth in 1..=6 {
