@@ -15,7 +15,7 @@ It came with [the standby's inhibition](alertmanager-replicas-page-again-after-e
 
 **The stale copy itself** still paged, for about 3 s. A tester of the connectors showed that with `reload_of_the_standby_alertmanager_pages_an_ended_incident`: after three reloads, 99 of 100 incidents that ended paged and resolved twice.
 Alertmanager has no call that takes a copy back, but a copy notifies nobody if its pages still fire when it is compared. The leader knows when a replica steps back, and its metrics say when it has reloaded.
-So the resolutions of the pages that it then held wait until its 15 s are over, and no others do. That is a resolution up to 16 s late, against waking on-call for an incident that has ended.
+So the resolutions of the pages that it then held wait until its 15 s are over and it has had 3 s to notify, and no others do. That is a resolution up to 18 s late, against waking on-call for an incident that has ended.
 Sending a replica that stands by no alerts at all would leave a reload nothing to copy. It was not built, since each replica is to hold what is open.
 
 **What is left.** A resolution can leave in the second before the leader learns of a copy, and a new leader knows of none. A second reload does not prolong the wait, or a replica that keeps reloading would hold up every resolution.

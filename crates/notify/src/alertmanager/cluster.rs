@@ -15,7 +15,6 @@ use super::Informer;
 use super::body::standby_body;
 use super::status::{Status, notifications};
 use crate::Source;
-use crate::paging::REPEAT_MS;
 
 /// The default of Alertmanager's `--cluster.peer-timeout`.
 pub(super) const PEER_TIMEOUT_MS: u64 = 15_000;
@@ -177,7 +176,7 @@ impl<S: Source> Informer<'_, S> {
     }
 
     fn note_copy(&self, wait_ms: u64) {
-        self.session.quietly(|paging| paging.feed().note_copy(self.nth, self.now_ms() + wait_ms + REPEAT_MS));
+        self.session.quietly(|paging| paging.feed().note_copy(self.nth, self.now_ms() + wait_ms + STUCK_MS));
     }
 
     /// A replica is at work only for as long as it shows that it is.

@@ -125,8 +125,21 @@ async fn after_reloads() -> Result<()> {
         .send()
         .await?
         .error_for_status()?;
-    // The leader reads each replica's metrics once a second.
-    tokio::time::sleep(Duration::from_secs(4)).await;
+    // The leader has taken in the reload by its third reading of the metrics since, of which the first may be older.
+    let mut own_readings = 0;
+    let mut leaders_readings = async || {
+        let metrics =
+            rig.cluster.http().get(format!("http://{}/metrics", rig.addresses[1])).send().await.ok()?;
+        own_readings += 1;
+        let metrics = metrics.text().await.ok()?;
+        let all = metrics
+            .lines()
+            .find_map(|it| it.strip_prefix("promhttp_metric_handler_requests_total{code=\"200\"} "));
+        Some(all?.parse::<i64>().ok()? - own_readings)
+    };
+    let before = wait_until("it shows its metrics", PATIENCE, &mut leaders_readings).await?;
+    let has_read = async || leaders_readings().await.filter(|readings| *readings >= before + 3);
+    wait_until("the leader knows of the reload", PATIENCE, has_read).await?;
     rig.turn(-1, "SAFE").await?;
     is_told_once(&rig, "it has reloaded").await
 }
