@@ -517,6 +517,27 @@ fn after_a_full_queue(sites: u32, until_ms: u64) -> SiteTracker {
 }
 
 #[test]
+fn a_site_that_is_late_in_a_crowd_is_probed_on_one_route_once_and_only_while_its_lease_has_time_for_more() {
+    let mut coordinator = Coordinator::new();
+    let mut speak = |ms| {
+        let (report, arrival) = (coordinator.report(ms, process(1, 0, 0), 0), coordinator.arrival(ms));
+        coordinator.tracker.handle_report(at(ms), SITE, arrival, &report);
+        coordinator.tracker.clone()
+    };
+    let mut tracker = speak(100);
+    assert_eq!([32, 33].map(|late| tracker.are_many_late(at(1_000), late)), [false, true]);
+    assert_eq!(
+        [true, false].map(|can_wait| tracker.needs_every_route(at(1_000), SITE, can_wait)),
+        [false, true]
+    );
+    assert!(tracker.needs_every_route(at(1_000), SiteId(1), true), "a site that has yet to be heard");
+    assert!(tracker.needs_every_route(at(9_100 + PATIENCE_MS), SITE, true), "a late heartbeat");
+    tracker.probe_sent(at(1_000), SITE);
+    assert!(tracker.are_many_late(at(1_100), 32), "probes that are under way do not count");
+    assert!(tracker.needs_every_route(at(1_000 + PATIENCE_MS), SITE, true), "a probe with no answer");
+}
+
+#[test]
 fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
     let tracker = after_a_full_queue(500, 45_000);
     assert_eq!(tracker.members().filter(|site| !tracker.is_present(*site)).count(), 0);
@@ -528,7 +549,7 @@ fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
 fn probes_take_every_route_within_a_lease_of_a_full_queue_moving_again() {
     let tracker = after_a_full_queue(500, 25_000);
     assert!(
-        tracker.members().all(|site| tracker.needs_every_route(at(25_000), site)),
+        tracker.members().all(|site| tracker.needs_every_route(at(25_000), site, false)),
         "probes are still slowed"
     );
 }
