@@ -116,7 +116,7 @@ impl Witnesses {
         }
         self.due_ms = now.steady_ms + GAP_MS;
         for site in std::mem::take(&mut self.untold) {
-            outbox.send(site, sites.addressee(site).via, ToSite::Witness(self.epoch_for(site)));
+            outbox.send(site, sites.via(site), ToSite::Witness(self.epoch_for(site)));
         }
     }
 

@@ -22,10 +22,10 @@ impl Leader {
         let owes_updates = self.is_distrusted(now, site) && self.owes_updates(site);
         self.sites.hold_back(now, site, owes_updates);
         self.sites.renumber(&mut report);
-        let old_via = self.sites.addressee(site).via;
+        let old_via = self.sites.via(site);
         let arrived = self.heard_through(now);
         let Some(accepted) = self.sites.handle_report(arrived, site, arrival, &report) else { return };
-        let is_detour = self.sites.addressee(site).via.is_some_and(|via| Some(via) != old_via);
+        let is_detour = self.sites.via(site).is_some_and(|via| Some(via) != old_via);
         let is_urgent_detour = is_detour && self.has_urgent_bytes_with(now, site);
         if self.witnesses.handle_named(site, report.witnessed) {
             self.heed_lone_witness(now);
@@ -38,7 +38,7 @@ impl Leader {
         {
             self.take_samples(site, report, accepted.floors);
         }
-        let via = self.sites.addressee(site).via;
+        let via = self.sites.via(site);
         accepted.ack.into_iter().for_each(|ack| outbox.send(site, via, ack));
         if accepted.wants_probe || is_urgent_detour {
             let probe = self.probe(now, site);

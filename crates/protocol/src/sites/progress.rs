@@ -24,6 +24,8 @@ const RECHECK_MS: u64 = 800;
 #[derive(Clone, Debug)]
 pub(super) struct Expected {
     pub rules: Arc<RuleSet>,
+    /// How far back the furthest of them looks.
+    pub reach_ticks: u64,
     pub former: FormerRules,
     pub lineage: Arc<Lineage>,
     /// A candidate has none.
@@ -33,6 +35,10 @@ pub(super) struct Expected {
 }
 
 impl Expected {
+    pub fn reach_of(rules: &RuleSet) -> u64 {
+        rules.rules().iter().map(Rule::reach_ticks).max().unwrap_or(0)
+    }
+
     /// Whether a site that follows this edition is ahead of the store.
     pub fn lacks(&self, edition: Edition) -> bool {
         self.lineage.lacks(edition) || self.is_from_before_a_switch(edition)
@@ -238,8 +244,7 @@ impl SiteProgress {
     }
 
     pub fn addressee(&self, expected: &Expected) -> Addressee {
-        let rules = &expected.rules;
-        let reach_ticks = rules.rules().iter().map(Rule::reach_ticks).max().unwrap_or(0);
+        let (rules, reach_ticks) = (&expected.rules, expected.reach_ticks);
         let repair = |incarnation| self.log.repair(incarnation, self.reported_loss(), reach_ticks);
         let replaces_edition = self.rules_digest.is_some() && self.lost_edition.is_none();
         Addressee {
