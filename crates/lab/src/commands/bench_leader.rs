@@ -22,6 +22,12 @@ pub struct Args {
     /// How many sites to stand in for
     #[arg(long, value_name = "N", default_value_t = 10_000)]
     sites: usize,
+    /// How many customers the scenario has, if it has any
+    #[arg(long, value_name = "N")]
+    customers: Option<usize>,
+    /// Records a second, at a site of mean size [default: the scenario's]
+    #[arg(long, value_name = "N")]
+    rate: Option<f64>,
     /// How many coordinators to start; several need `etcd` on the PATH
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     coordinators: u8,
@@ -39,6 +45,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let traffic = Scenario::load(&args.scenario)?.plan(&Options {
         sites: Some(args.sites),
+        customers: args.customers,
+        rate: args.rate,
         duration: Some(args.duration),
         window: Some(args.window),
         ..Options::default()

@@ -115,11 +115,16 @@ impl SiteTraffic {
 
     /// The sums of those records under each keyed rule. A key's number is its place in [`Traffic::keys`].
     pub fn rows(&mut self, tick: u64) -> Vec<Rows> {
+        self.rows_like(tick, 1)
+    }
+
+    /// The same for so many ticks like this one. It takes a look at every customer, however few they are.
+    pub fn rows_like(&mut self, tick: u64, ticks: usize) -> Vec<Rows> {
         self.draw_through(tick);
+        let records = ticks * self.traffic.judged_of(self.records());
         let customers = self.traffic.customers.as_ref();
-        customers.map_or_else(Vec::new, |customers| {
-            customers.rows(&self.traffic.stage, self.site, tick, self.traffic.judged_of(self.records()))
-        })
+        customers
+            .map_or_else(Vec::new, |customers| customers.rows(&self.traffic.stage, self.site, tick, records))
     }
 
     fn draw_through(&mut self, tick: u64) {

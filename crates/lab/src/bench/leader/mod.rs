@@ -5,11 +5,13 @@
 
 pub mod stand_in;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures::future::join_all;
 use safezone_coordinator::client::{Client, Event};
 use safezone_coordinator::json::{RuleStatus, State};
 use safezone_net::ClientArgs;
@@ -34,6 +36,10 @@ pub struct Figures {
     pub alert_delays_ms: Vec<Option<u64>>,
     /// How often a status became UNCERTAIN once the window was full.
     pub uncertain_changes: usize,
+    /// The most sites that one of those called missing.
+    pub missing_sites_max: usize,
+    /// For each rule, the longest time for which no replica answered.
+    pub longest_silence_ms: BTreeMap<String, u64>,
     /// The longest that a stand-in was in sealing a tick. Above 100, this machine is too busy to play the sites.
     pub stand_ins_late_ms_max: u64,
     /// All coordinators together, on average.
@@ -71,14 +77,17 @@ pub async fn run(spec: Spec, traffic: Arc<Traffic>) -> anyhow::Result<Figures> {
     let (mut seen, mut figures) = (Vec::new(), Figures::default());
     let end_ms = (start + traffic.ticks()).end_ms() + PROMISE_MS;
     let kills_ms = alerts.iter().map(|crossing| (start + crossing.tick).end_ms()).collect();
+    let mut silences = BTreeMap::from_iter(traffic.rules().rules().iter().map(|rule| (rule.name.clone(), 0)));
     tokio::select! {
+        _ = join_all(silences.iter_mut().map(|(rule, longest_ms)| poll(&client, rule, longest_ms))) => {}
         ended = watch(&client, &mut seen) => ended?,
         ended = play(&mut cluster, kills_ms, end_ms, &mut figures) => ended?,
     }
     figures.stand_ins_late_ms_max = late_ms.load(Ordering::Relaxed);
     figures.alert_delays_ms = alerts.iter().map(|crossing| delay_ms(crossing, start, &seen)).collect();
     figures.uncertain_changes = seen.iter().filter(|(_, change)| change.status == State::Uncertain).count();
-    Ok(figures)
+    figures.missing_sites_max = seen.iter().map(|(_, it)| it.missing_sites.len()).max().unwrap_or(0);
+    Ok(Figures { longest_silence_ms: silences, ..figures })
 }
 
 /// The crossings that must each bring an alert: a spell shorter than the promise may go unreported, on either side.
@@ -114,6 +123,17 @@ async fn watch(client: &Client, seen: &mut Vec<(u64, RuleStatus)>) -> anyhow::Re
         if let Event::Change(change) = events.next().await? {
             seen.push((clock::unix_ms(), *change));
         }
+    }
+}
+
+/// Asks for a rule's status ten times a second, for ever. The client asks again by itself until it has an answer.
+async fn poll(client: &Client, rule: &str, longest_ms: &mut u64) {
+    let mut answered_ms = clock::unix_ms();
+    loop {
+        let has_answer = client.get::<RuleStatus>(&format!("/v1/rules/{rule}")).await.is_ok();
+        *longest_ms = (*longest_ms).max(clock::unix_ms() - answered_ms);
+        answered_ms = if has_answer { clock::unix_ms() } else { answered_ms };
+        tokio::time::sleep(Duration::from_millis(TICK_MS)).await;
     }
 }
 

@@ -22,6 +22,9 @@ use crate::scenario::Traffic;
 
 const QUEUE_MESSAGES: usize = 64;
 
+/// The customers' records come in one batch for so many ticks, at each site in turn.
+const KEYED_TICKS: usize = 10;
+
 #[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 enum Event {
     Link(Option<mpsc::Sender<FromSite>>),
@@ -39,18 +42,36 @@ pub async fn run(
     late_ms: Arc<AtomicU64>,
 ) {
     let mut source = traffic.site(index);
-    let fill = |played, ms, pane: &mut [i128]| {
+    let mut pane = vec![0; traffic.rules().pane_keys().len()];
+    let keyed = Vec::from_iter(
+        traffic.rules().rules().iter().enumerate().filter_map(|(nth, it)| it.is_keyed().then_some(nth)),
+    );
+    let fill = |played: u64, ms, window: &mut Window| {
         if played >= traffic.fill_ticks() && ms > late_ms.load(Ordering::Relaxed) {
             late_ms.fetch_max(ms, Ordering::Relaxed);
         }
-        source.pane(played, pane);
+        source.pane(played, &mut pane);
+        window.push(start + played, batch(played), &pane);
+        if (played as usize + index).is_multiple_of(KEYED_TICKS) {
+            for (rule, rows) in keyed.iter().zip(source.rows_like(played, KEYED_TICKS)) {
+                window
+                    .push_groups(*rule, rows.iter().map(|(key, sums)| (&traffic.keys()[key as usize], sums)));
+            }
+        }
     };
     play(index, traffic.rules().clone(), start, coordinators, fill, Site::look_up).await;
 }
 
 /// Plays a site that never has a record, until it is dropped. That is enough to give a test a fleet of full size.
 pub async fn idle(index: usize, rules: Arc<RuleSet>, coordinators: Vec<String>) {
-    play(index, rules, now().tick(), coordinators, |_, _, _| {}, look_up_no_records).await;
+    let (start, pane) = (now().tick(), vec![0; rules.pane_keys().len()]);
+    let fill = |played, _, window: &mut Window| window.push(start + played, batch(played), &pane);
+    play(index, rules, start, coordinators, fill, look_up_no_records).await;
+}
+
+/// Each tick's input counts as one batch.
+fn batch(played: u64) -> Span {
+    Span { first: played + 1, last: played + 1 }
 }
 
 /// It also answers a query, with no rows.
@@ -67,13 +88,13 @@ fn look_up_no_records(site: &Site, lookup: &Lookup) -> Found {
     no_rows().unwrap_or_else(|| site.look_up(lookup))
 }
 
-/// `fill` writes a tick's pane, given how many ticks came before it and how many milliseconds ago it ended.
+/// `fill` adds a tick's input, given how many ticks came before it and how many milliseconds ago it ended.
 async fn play(
     index: usize,
     rules: Arc<RuleSet>,
     start: Tick,
     coordinators: Vec<String>,
-    mut fill: impl FnMut(u64, u64, &mut [i128]),
+    mut fill: impl FnMut(u64, u64, &mut Window),
     look_up: fn(&Site, &Lookup) -> Found,
 ) {
     let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
@@ -84,7 +105,6 @@ async fn play(
         links.map(|(id, address)| keep_link(id, dialer(address), events.clone())).collect();
     let mut outboxes: Vec<Option<mpsc::Sender<FromSite>>> = vec![None; coordinators.len()];
 
-    let mut pane = vec![0; rules.pane_keys().len()];
     let mut window = Window::new(rules.clone(), LogId(rand::random()));
     let mut site = Site::new(Boot {
         incarnation: rand::random(),
@@ -103,8 +123,7 @@ async fn play(
     let (mut played, mut event) = (0, None);
     loop {
         while let Some(ms) = now().unix_ms.checked_sub((start + played).end_ms()) {
-            fill(played, ms, &mut pane);
-            window.push(start + played, Span { first: played + 1, last: played + 1 }, &pane);
+            fill(played, ms, &mut window);
             let sealed = window.seal(start + played, |rule, tick| site.wants_groups(rule, tick));
             site.handle_sealed(now(), sealed);
             played += 1;
