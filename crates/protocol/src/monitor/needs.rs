@@ -38,7 +38,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let is_outdated = (self.flaw().is_some() && self.doubt.is_none())
             || (lacks_cut && !scope.is_filling(self.subject.index) && !scope.has_no_site());
         let whole = is_outdated.then(|| self.next_whole_cut(cover, scope)).flatten().map(Need::Whole);
-        let open = self.keys.is_any_due_at(cover.tick).then_some(Need::Open(cover.tick));
+        let lacks_round = self.inconclusive_cut().is_some_and(|tick| tick < cover.tick);
+        let open = (lacks_round || self.keys.is_any_due_at(cover.tick)).then_some(Need::Open(cover.tick));
         [wait_ends.map(Need::WaitEnds), whole, open].into_iter().flatten().collect()
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use super::watches::Mark;
-use super::{Monitor, Prover, Scope, Summary};
-use crate::{Cut, Reason};
+use super::{Cover, Monitor, Prover, Scope, Summary};
+use crate::{Cut, Reason, Tick};
 
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Why the keys that are watched are not all SAFE or FIRING.
@@ -46,14 +46,19 @@ impl<P: Prover + ?Sized> Monitor<P> {
     fn cut_in_place_of(&self, between: &Cut, is_whole: bool) -> Option<Arc<Cut>> {
         (self.rule().is_keyed() && between.tick > self.keys.round()).then_some(())?;
         let (slot, watch) = self.keys.marked(Mark::ShownAcross).next()?;
-        let cover = self.cover.as_ref().filter(|cover| self.keys.settled_through(slot) >= cover.tick);
+        // A key that was cut since the round may have crossed only then.
+        let was_across = |cover: &&Cover| {
+            self.keys.settled_through(slot) >= cover.tick
+                && watch.cut().is_none_or(|it| it.tick <= cover.tick)
+        };
+        let cover = self.cover.as_ref().filter(was_across);
         let cuts =
             [(watch.cut(), &watch.flaw)].into_iter().chain(cover.map(|it| (it.cut.as_ref(), &it.flaw)));
         let has_its_sites = |cut: &&Arc<Cut>| {
             (cut.fleet_version, &cut.excluded) == (between.fleet_version, &between.excluded)
                 && cut.inputs.iter().map(|it| it.site).eq(between.inputs.iter().map(|it| it.site))
         };
-        let cuts = cuts.filter_map(|(cut, flaw)| cut.filter(|_| flaw.is_none() == is_whole));
+        let cuts = cuts.filter_map(|(cut, flaw)| cut.filter(|_| flaw.is_none() || !is_whole));
         cuts.filter(has_its_sites).max_by_key(|cut| cut.tick).cloned()
     }
 
@@ -70,6 +75,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let of_round =
             self.cover.as_ref().filter(|cover| cover.flaw.is_none()).and_then(|cover| cover.cut.clone());
         of_round.filter(will_do).unwrap_or(latest)
+    }
+
+    /// The tick of the latest cut, if no key fires and that cannot show that none is across. A cut between two rounds is
+    /// only of the keys that were asked for. Under a `for` any other is SAFE whatever its value, and see above for the other wait.
+    pub(super) fn inconclusive_cut(&self) -> Option<Tick> {
+        let (rule, tick) = (self.rule(), self.latest.as_ref()?.cut.as_ref()?.tick);
+        let has_no_wait = rule.for_ms == 0 && rule.keep_firing_for_ms == 0;
+        let is_between = rule.is_keyed() && self.subject.cadence.judged_at(tick) != tick;
+        (has_no_wait && is_between && !self.keys.any(Mark::ShownAcross)).then_some(tick)
     }
 
     pub(super) fn summarize(&mut self, scope: &Scope) {
@@ -89,7 +103,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
         // In a storm some key is open at every moment, so the first statuses wait only for each to have had its turn.
         let has_begun = (self.cover.as_mut())
             .and_then(|cover| cover.first.take_if(|first| has_basis && self.keys.are_settled_at(*first)));
-        let is_settled = (are_settled && has_basis) || has_begun.is_some();
+        let is_conclusive = self.inconclusive_cut().is_none();
+        let is_settled = is_conclusive && ((are_settled && has_basis) || has_begun.is_some());
         let has_all_at_hand = self.cover.as_ref().is_some_and(|it| it.flaw == self.doubt)
             && !scope.is_filling(self.subject.index)
             && !self.awaits_every_key();
@@ -118,8 +133,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if !is_held && (is_settled || is_only_key || self.summary.as_ref().is_some_and(is_urgent)) {
             // A key that is still open may be across at the latest cut, so bad news cannot say that none is. Whole findings
             // keep the last cut that did. See the plan `own-finding-comes-before-its-keys`.
-            let is_known =
-                |cut: &Arc<Cut>| is_settled || is_only_key || firing || self.keys.are_settled_at(cut.tick);
+            let is_known = |cut: &Arc<Cut>| {
+                is_settled || is_only_key || firing || (is_conclusive && self.keys.are_settled_at(cut.tick))
+            };
             let cut = cut.map(|latest| {
                 if firing {
                     self.cut_with_a_key_across(latest, flaw.is_none())

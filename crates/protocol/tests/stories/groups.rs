@@ -1,6 +1,7 @@
 //! A keyed rule: errors above 10% for each customer. Each site starts with 1,000 good requests from each of two.
 
 use insta::assert_snapshot;
+use safezone_protocol::{Caveat, LogId};
 
 use crate::stage::Stage;
 use crate::tell::changes;
@@ -247,6 +248,55 @@ fn a_grouped_rule_fires_only_on_a_cut_on_which_a_key_is_across() {
         last_cut(true, true) != last_cut(false, false),
         "it fires on the cut on which its only firing key has recovered: {story}"
     );
+}
+
+/// No key has been across for a while. This one crosses now, and each of the rule's own findings must be on the side of its cut.
+#[track_caller]
+fn assert_own_findings_follow(stage: &mut Stage, key: &str) {
+    stage.set(0, key, FAILING);
+    let (machine, now) = stage.first();
+    let failing_at = machine.now(now).tick();
+    stage.changes.clear();
+    let story = stage.run(5_000);
+    assert_eq!(stage.answer_for(key), Some("FIRING"), "{story}");
+    for found in stage.changes.iter().filter(|it| it.group.is_empty()).filter_map(|it| it.status.decision()) {
+        assert_eq!(found.across, found.cut.tick >= failing_at, "{story}");
+    }
+}
+
+#[test]
+fn a_grouped_rule_is_not_back_on_a_cut_between_two_rounds_that_was_only_of_other_keys() {
+    for (back_ms, failing_ms) in (0..1_500).step_by(300).flat_map(|it| [0, 200, 400].map(|ms| (it, ms))) {
+        let mut stage = settled(1, ERRORS);
+        stage.caveat = Some(Caveat::LostInput);
+        stage.set(0, "acme", FAILING);
+        stage.run(5_000);
+        stage.set(0, "acme", HEALTHY);
+        stage.stop(1);
+        stage.run(12_000 + back_ms);
+        stage.caveat = None;
+        stage.restart(1);
+        stage.run(failing_ms);
+        assert_own_findings_follow(&mut stage, "bolt");
+    }
+}
+
+/// A new log puts its site in doubt for a window. Acme has a status of its own meanwhile, so it is cut as that ends.
+#[test]
+fn a_grouped_rule_does_not_fire_on_the_round_before_its_key_crossed() {
+    for (lost_ms, failing_ms) in
+        [0, 500, 1_000].into_iter().flat_map(|it| (0..6).map(move |nth| (it, 400 * nth)))
+    {
+        let mut stage = settled(1, &format!("{ERRORS}window = '8s'"));
+        stage.set(0, "acme", FAILING);
+        stage.run(3_000 + lost_ms);
+        stage.logs[1] = LogId(8);
+        stage.restart(1);
+        stage.run(2_000);
+        stage.set(0, "acme", HEALTHY);
+        stage.run(5_000 + failing_ms);
+        assert_own_findings_follow(&mut stage, "acme");
+    }
 }
 
 /// Bolt's recovery is put off for its site's first records, so bolt alone is cut at each tick. Acme recovers meanwhile.
