@@ -1,6 +1,6 @@
 //! Keys that cannot be cut in time, mostly for lack of room. Such a key may go unwatched, but it is not SAFE then.
 
-use safezone_protocol::{KeySet, Status};
+use safezone_protocol::{Change, KeySet, Status};
 
 use crate::groups::{ERRORS, FAILING, settled};
 use crate::hand_overs::assert_fires_before_it_is_safe;
@@ -45,6 +45,36 @@ fn an_open_key_is_not_safe_past_its_deadline() {
     stage.cut_off.insert((2, 0));
     stage.run_to(19.7);
     assert_never_safe(&mut stage, "acme", 3_000);
+}
+
+/// Acme fails at the sites at hand, and the site that returns has the records that make up for it.
+#[test]
+fn a_keyed_rule_does_not_fire_for_a_key_that_is_across_only_without_a_site_that_has_returned() {
+    let timings = (0..1_500).step_by(300).flat_map(|it| [(it, false), (it, true)]);
+    for ((back_ms, restarts), has_policy) in timings.flat_map(|it| [(it, false), (it, true)]) {
+        let stage = Stage::keyed(1, ERRORS);
+        let mut stage = if has_policy { stage } else { stage.without_policy() };
+        stage.run(5_000);
+        stage.cut_off.insert((2, 0));
+        stage.run(12_000);
+        stage.set(2, "acme", [100_000, 0]);
+        stage.set(0, "acme", FAILING);
+        stage.run(6_000 + back_ms);
+        let found = stage.look_up(&["acme"]).and_then(|it| it.partial);
+        assert!(found.is_some_and(|it| it.across));
+        stage.cut_off.clear();
+        if restarts {
+            stage.restart(2)
+        } else {
+            stage.redial(2)
+        }
+        // Both have news for the next round, which makes it a cut.
+        (0..2).for_each(|site| stage.set(site, "bolt", [1_000, 1]));
+        let story = stage.run(12_000);
+        assert_eq!(stage.answer_for("acme"), Some("SAFE"), "{story}");
+        let fires = |it: &Change| matches!(it.status, Status::Firing(_));
+        assert!(!stage.changes.iter().any(fires), "it fires on a partial finding: {story}");
+    }
 }
 
 #[test]
