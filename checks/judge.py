@@ -8,6 +8,7 @@ import itertools
 from collections import defaultdict
 
 import options
+import unseen
 import workload
 from alerts import group_of, open_incident, owed_pages, partial_is_across
 from lost_edits import is_behind
@@ -327,13 +328,18 @@ def a_lost_edit_is_never_taken_for_calm(record, truth):
 
 
 def lasting_sides(truth, rule):
-    """Each SAFE or FIRING that clients held for 3 s: its side, its start, and the end of those 3 s."""
-    events = truth.alert(rule, ()).events
+    """Each SAFE or FIRING that clients held for 3 s: the side of its page, its start, and the end of those 3 s.
+
+    That is the status's own side, unless an unseen site explains why the page is on the other.
+    """
+    alert = truth.alert(rule, ())
+    events = alert.events
     for event, following in zip(events, events[1:]):
         side, deadline = event["status"]["status"], event["at"] + PROMISE_MS
         # A receiver may hear of the next change before a stream does. Two beats are just 3 s, so that is often within a moment of the deadline.
         if side != "UNCERTAIN" and deadline <= following["status"]["changed_at_unix_ms"] and truth.coordinators_can_work(event["at"], deadline):
-            yield side, event["at"], deadline
+            of_page = "FIRING" if open_incident(event["status"]) else "SAFE"
+            yield of_page if of_page != side and unseen.explain_the_page(alert, event["status"]) else side, event["at"], deadline
 
 
 def pages_of(record, rule):

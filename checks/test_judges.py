@@ -5,6 +5,7 @@ import functools
 import unittest
 from collections import defaultdict
 from types import SimpleNamespace
+from unittest import mock
 
 import judge
 import judge_options
@@ -196,6 +197,13 @@ class Receivers(unittest.TestCase):
         cases = ((8600, 13_400, 10_500, 1), (8600, 15_600, 10_500, 2), (7000, 13_400, 10_500, 2), (8600, 13_400, None, 2))
         for paged, resolved, lost_at, count in cases:
             self.assertEqual(complaints("SAFE", [(paged, FIRST, True), (resolved, FIRST, False)], lost_at), count)
+
+    def test_firing_is_owed_no_page_only_while_an_unseen_site_explains_that(self):
+        events = [{"at": at, "status": {"status": "FIRING", "changed_at_unix_ms": at}} for at in (1000, 9000)]
+        truth = SimpleNamespace(alert=lambda *_: SimpleNamespace(events=events), coordinators_can_work=lambda *_: True)
+        for is_explained_so, count in ((True, 0), (False, len(workload.RULES))):
+            with mock.patch.object(unseen, "explain_the_page", return_value=is_explained_so):
+                self.assertEqual(sum(1 for _, complaint in judge.alertmanager_is_told_within_3_s(defaultdict(list), truth) if complaint), count)
 
     def test_an_incidents_first_page_may_name_a_later_finding_that_is_across(self):
         def count(pages, is_across=True):
