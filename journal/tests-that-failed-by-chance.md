@@ -77,3 +77,5 @@ Reading four notes at a time did not make it pass when starved: with fourteen co
 
 `viewers_share_one_exact_value` failed 13 times of 300, with 60 copies at once. In those runs the leader's first cut came before the test's record, so the start cost a second resync, and 5 s later its budget for messages could not yet pay for a viewer's cut.
 The viewer was given a value of 4 s before at once. It now waits for the budget, within the patience that it has for the cut. The test is unchanged, and then failed 0 times of 240.
+
+`every_path_in_the_openapi_document_is_served` once got 503 for `/v1/sources`. The leader read those lists from the store up to 250 ms after its first status. A call that comes sooner now reads them itself.

@@ -83,9 +83,7 @@ impl Replica {
         loop {
             sleep(TURN_EVERY).await;
             let Some(term) = self.term_led() else { continue };
-            if self.source_lists.with(term, |_| ()).is_none() {
-                self.load_source_lists(term).await;
-            }
+            self.load_source_lists(term).await;
             self.exchange_source_lists(term).await;
             let is_due = |held: &Held| !held.is_saved && Instant::now() >= held.save_due;
             if self.source_lists.held().as_ref().is_some_and(is_due) {
@@ -94,13 +92,21 @@ impl Replica {
         }
     }
 
-    async fn load_source_lists(&self, term: Term) {
+    /// Reads them from the store, unless that has been done in this term or a later one.
+    pub async fn load_source_lists(&self, term: Term) {
+        let is_due = |held: &Option<Held>| held.as_ref().is_none_or(|held| held.term < term);
+        if !is_due(&self.source_lists.held()) {
+            return;
+        }
         let lists = self.store.note(NOTE).await.and_then(|note| {
             let read = serde_json::from_slice(&note);
             read.inspect_err(|error| tracing::error!(%error, "ignoring the store's lists of sources")).ok()
         });
         let (lists, save_due) = (lists.unwrap_or_default(), Instant::now());
-        *self.source_lists.held() = Some(Held { term, lists, is_saved: true, save_due, next_site: 0 });
+        let mut held = self.source_lists.held();
+        if is_due(&held) {
+            *held = Some(Held { term, lists, is_saved: true, save_due, next_site: 0 });
+        }
     }
 
     async fn exchange_source_lists(&self, term: Term) {

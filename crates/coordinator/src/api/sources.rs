@@ -34,16 +34,18 @@ pub async fn list(State(api): Shared, Query(OfSite { site }): Query<OfSite>) -> 
         fleet.members().map(|(_, name)| name).filter(|name| site.as_ref().is_none_or(|it| it == name)),
     );
     sites.sort_unstable();
-    let (_, sources) = api.with_source_lists(|lists| {
-        let lists = sites.into_iter().filter_map(|site| Some((site, lists.get(site)?)));
-        let describe = |site: &str, (name, state): (&String, Listed)| Source {
-            site: site.into(),
-            name: name.clone(),
-            state: if state == Listed::Up { SourceState::Up } else { SourceState::Lagging },
-            awaited: state == Listed::Awaited,
-        };
-        lists.flat_map(|(site, list)| list.listed().map(move |it| describe(site, it))).collect()
-    })?;
+    let (_, sources) = api
+        .with_source_lists(|lists| {
+            let lists = sites.into_iter().filter_map(|site| Some((site, lists.get(site)?)));
+            let describe = |site: &str, (name, state): (&String, Listed)| Source {
+                site: site.into(),
+                name: name.clone(),
+                state: if state == Listed::Up { SourceState::Up } else { SourceState::Lagging },
+                awaited: state == Listed::Awaited,
+            };
+            lists.flat_map(|(site, list)| list.listed().map(move |it| describe(site, it))).collect()
+        })
+        .await?;
     Ok(Json(Sources { sources }))
 }
 
@@ -58,17 +60,19 @@ pub async fn retire(State(api): Shared, call: Call, Json(asked): Json<Retirement
     let Retirement { site, names } = &asked;
     api.check_member(site)?;
     let tick = api.lead(|machine, now| Ok(machine.now(now).tick())).await?;
-    let (term, outcome) = api.with_source_lists(|lists| {
-        let list = lists.entry(site.clone()).or_default();
-        if let Some(name) = names.iter().find(|name| !list.sources.contains_key(*name)) {
-            let why = format!(
-                "{site} has no source named {name:?}; `safezone sources list` shows those that it has"
-            );
-            return Err(ApiError::not_found(why));
-        }
-        names.iter().filter(|_| !call.is_dry_run).for_each(|name| _ = list.retire(name, tick));
-        Ok(())
-    })?;
+    let (term, outcome) = api
+        .with_source_lists(|lists| {
+            let list = lists.entry(site.clone()).or_default();
+            if let Some(name) = names.iter().find(|name| !list.sources.contains_key(*name)) {
+                let why = format!(
+                    "{site} has no source named {name:?}; `safezone sources list` shows those that it has"
+                );
+                return Err(ApiError::not_found(why));
+            }
+            names.iter().filter(|_| !call.is_dry_run).for_each(|name| _ = list.retire(name, tick));
+            Ok(())
+        })
+        .await?;
     outcome?;
     if !call.is_dry_run {
         tracing::info!(
@@ -93,13 +97,10 @@ impl Api {
         is_member.then_some(()).ok_or_else(unknown)
     }
 
-    fn with_source_lists<T>(&self, work: impl FnOnce(&mut Lists) -> T) -> Result<(Term, T), ApiError> {
-        let done = self
-            .replica
-            .term_led()
-            .and_then(|term| Some((term, self.replica.source_lists.with(term, work)?)));
-        done.ok_or_else(|| {
-            ApiError::unavailable("the leader has yet to read the lists of sources; ask again")
-        })
+    async fn with_source_lists<T>(&self, work: impl FnOnce(&mut Lists) -> T) -> Result<(Term, T), ApiError> {
+        let changing = || ApiError::unavailable("the leader is changing; ask again");
+        let term = self.replica.term_led().ok_or_else(changing)?;
+        self.replica.load_source_lists(term).await;
+        Ok((term, self.replica.source_lists.with(term, work).ok_or_else(changing)?))
     }
 }
