@@ -29,6 +29,8 @@ const STRETCH_US: i64 = 1_000_000;
 
 static SLEW: Mutex<Option<Slew>> = Mutex::new(None);
 static LEFT_OUT_US: AtomicI64 = AtomicI64::new(0);
+/// 1 if the fleet last found this clock to be ahead, and -1 if behind.
+static LAST_ERROR: AtomicI64 = AtomicI64::new(0);
 static LATEST_US: AtomicI64 = AtomicI64::new(0);
 
 /// How much the steady clock had left out at some instant of this boot.
@@ -54,14 +56,21 @@ impl Slew {
         LATEST_US.store(0, Ordering::Relaxed);
     }
 
+    /// The fleet has found this clock to be ahead or behind. A slew that has lasted since boot looks like the correction of a
+    /// bad crystal, but only a slew takes the clock away from the fleet's. So a correction in that direction is left out.
+    pub fn note_error(error: std::cmp::Ordering) {
+        LAST_ERROR.store(error as i64, Ordering::Relaxed);
+    }
+
     /// Takes a later reading, and gives how much is left out by then.
-    fn advance(&mut self, boot_us: i64, raw_us: i64, usual_ppm: impl FnOnce() -> i64) -> i64 {
+    fn advance(&mut self, boot_us: i64, raw_us: i64, error: i64, usual_ppm: impl FnOnce() -> i64) -> i64 {
+        let crystal_ppm = if self.usual_ppm.signum() == error { 0 } else { self.usual_ppm };
         let passed_us = raw_us - self.raw_us;
         let part_us = |ppm: i64| (passed_us / 1000).saturating_mul(ppm) / 1000;
         let gain_us = boot_us - self.boot_us - passed_us;
         let has_slept = gain_us.abs() > part_us(SLEEP_PPM) + 1000;
-        let most_us = part_us(self.usual_ppm.max(0) + CRYSTAL_PPM) + CLOSE_US;
-        let least_us = part_us(self.usual_ppm.min(0) - CRYSTAL_PPM) - CLOSE_US;
+        let most_us = part_us(crystal_ppm.max(0) + CRYSTAL_PPM) + CLOSE_US;
+        let least_us = part_us(crystal_ppm.min(0) - CRYSTAL_PPM) - CLOSE_US;
         let kept_us = if has_slept { gain_us } else { gain_us.min(most_us).max(least_us) };
         let left_out_us = self.left_out_us + gain_us - kept_us;
         if has_slept || passed_us >= STRETCH_US {
@@ -83,7 +92,8 @@ pub(crate) fn now() -> Duration {
         let usual_ppm = || (read_us(ClockId::Monotonic) - raw_us) / (raw_us / 1_000_000).max(1);
         if boot_us - before_us <= CLOSE_US {
             let slew = slew.get_or_insert_with(|| Slew { boot_us, raw_us, left_out_us: 0, usual_ppm: 0 });
-            LEFT_OUT_US.store(slew.advance(boot_us, raw_us, usual_ppm), Ordering::Relaxed);
+            let error = LAST_ERROR.load(Ordering::Relaxed);
+            LEFT_OUT_US.store(slew.advance(boot_us, raw_us, error, usual_ppm), Ordering::Relaxed);
         }
     }
     let steady_us = read_us(boot) - LEFT_OUT_US.load(Ordering::Relaxed);
@@ -109,7 +119,7 @@ mod tests {
         let mut slew = Slew { boot_us: 0, raw_us: 0, left_out_us: 0, usual_ppm };
         (0..=60_000).step_by(read_every_ms).fold(0, |_, ms: i64| {
             let boot_us = ms * 1000 + ms * ppm / 1000 + if ms > 30_000 { sleep_ms * 1000 } else { 0 };
-            (boot_us - slew.advance(boot_us, ms * 1000, || usual_ppm)) / 1000 - ms
+            (boot_us - slew.advance(boot_us, ms * 1000, 0, || usual_ppm)) / 1000 - ms
         })
     }
 
@@ -129,12 +139,17 @@ mod tests {
 
     /// The same for a process that starts this long after boot, if NTP has added `ppm` since the 30th second.
     fn gain_after_boot_ms(ppm: i64, start_ms: i64) -> i64 {
+        gain_after_error_ms(ppm, start_ms, 0)
+    }
+
+    /// The same, once the fleet has found the clock to be ahead or behind.
+    fn gain_after_error_ms(ppm: i64, start_ms: i64, error: i64) -> i64 {
         let added_us = |ms: i64| (ms - 30_000).max(0) * ppm / 1000;
         let boot_us = |ms: i64| ms * 1000 + added_us(ms);
         let mut slew =
             Slew { boot_us: boot_us(start_ms), raw_us: start_ms * 1000, left_out_us: 0, usual_ppm: 0 };
         (start_ms..=start_ms + 60_000).step_by(100).fold(0, |_, ms| {
-            let left_out_us = slew.advance(boot_us(ms), ms * 1000, || added_us(ms) * 1000 / ms);
+            let left_out_us = slew.advance(boot_us(ms), ms * 1000, error, || added_us(ms) * 1000 / ms);
             (added_us(ms) - added_us(start_ms) - left_out_us) / 1000
         })
     }
@@ -145,6 +160,17 @@ mod tests {
             assert!(gain_after_boot_ms(ppm, start_ms).abs() <= 40, "the slew has moved a clock");
         }
         assert!(gain_after_boot_ms(20_000, 600_000) >= 1_150);
+    }
+
+    #[test]
+    fn a_lasting_correction_is_left_out_only_while_the_clock_was_last_found_to_err_in_its_direction() {
+        for sign in [1, -1] {
+            assert!(
+                gain_after_error_ms(sign * 83_333, 600_000, sign).abs() <= 40,
+                "the slew has moved a clock"
+            );
+            assert!(sign * gain_after_error_ms(sign * 20_000, 600_000, -sign) >= 1_150);
+        }
     }
 
     /// See journal/bugs/slewing-clock-makes-a-healthy-site-missing.md.

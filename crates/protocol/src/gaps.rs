@@ -45,6 +45,19 @@ pub enum GapKind {
 }
 
 impl Caveat {
+    const METRIC: &str = "__name__=";
+
+    /// The site has read this metric for a shorter time than another of the rule's.
+    pub fn lacks_metric(metric: &str) -> Self {
+        let field = format!("{}{metric}", Self::METRIC);
+        if field.len() <= Gaps::MAX_NAME_BYTES { Self::LacksField(field) } else { Self::ShortLog }
+    }
+
+    /// The metric of a [`Self::lacks_metric`].
+    pub fn metric(&self) -> Option<&str> {
+        self.field()?.strip_prefix(Self::METRIC)
+    }
+
     /// Its name for programs, which is also the API's reason for an UNCERTAIN that it causes.
     pub fn code(&self) -> &'static str {
         match self {
@@ -288,6 +301,12 @@ impl Gaps {
     /// Whether input is still being missed, so that the site is unseen.
     pub fn is_growing(&self) -> bool {
         self.iter().any(|gap| gap.is_growing)
+    }
+
+    /// Whether sums of this tick end in a hole that does not grow, as those of a buffered log always do. No later sums will be
+    /// whole, so under a total that fires on silence each of these renews the site's last word.
+    pub(crate) fn trail(&self, tick: Tick) -> bool {
+        self.iter().any(|gap| gap.cause == Caveat::SourceDown && !gap.is_growing && gap.through >= tick)
     }
 
     /// Whether one has this cause.

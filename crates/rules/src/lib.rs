@@ -215,22 +215,6 @@ impl RuleSet {
         self.source_policy
     }
 
-    /// Whether one of a rule's tests of `__name__` passes for the records of a metric. With `None`, whether any passes
-    /// for the records that name no metric.
-    pub fn names_metric(&self, rule: &Rule, metric: Option<&str>) -> bool {
-        const SUFFIXES: [&str; 5] = ["", "_total", "_bucket", "_count", "_sum"];
-        rule.definition().0.iter().any(|node| match (node, metric) {
-            (Node::Matches(field, _), _) if self.fields[*field].path != "__name__" => false,
-            (Node::Matches(_, test), Some(metric)) => {
-                SUFFIXES.iter().any(|it| test.matches(&format!("{metric}{it}")))
-            }
-            (Node::Matches(field, test), None) => {
-                self.fields[*field].default().is_some_and(|it| test.matches(&it.text))
-            }
-            _ => false,
-        })
-    }
-
     /// The longest round trip between two coordinators, by the operator's word. It sets the beat.
     pub fn coordinators_apart_ms(&self) -> u64 {
         self.coordinators_apart_ms

@@ -204,6 +204,7 @@ impl Core {
         let now = self.clock.clock().read(machine);
         if self.clock.is_set() {
             safezone_net::keep_time(now);
+            safezone_net::Slew::note_error(self.clock.last_error());
         }
         let step_ms = now.offset_ms() - before.offset_ms();
         if step_ms.unsigned_abs() > AGREEMENT_MS {

@@ -128,7 +128,7 @@ impl State {
 
 struct Scraper<'a> {
     args: &'a ScrapeArgs,
-    exporter: Exporter<'a>,
+    exporter: Exporter,
     shipper: Shipper,
     state: State,
     _lock: Option<File>,

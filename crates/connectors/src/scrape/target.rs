@@ -1,6 +1,5 @@
 //! Fetching an exporter's page as Prometheus does, and the labels that Prometheus would give its series.
 
-use std::collections::HashMap;
 use std::io::Read;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -21,40 +20,30 @@ const ACCEPT: &str = "application/openmetrics-text;version=1.0.0;escaping=allow-
     application/openmetrics-text;version=0.0.1;q=0.4,text/plain;version=1.0.0;escaping=allow-utf-8;q=0.3,\
     text/plain;version=0.0.4;q=0.2,*/*;q=0.1";
 
-pub struct Exporter<'a> {
-    args: &'a ScrapeArgs,
-    /// One for each server that a page has come through.
-    clients: HashMap<Url, (ClientArgs, Client)>,
+pub struct Exporter {
+    target: Url,
+    args: ClientArgs,
+    client: Client,
 }
 
-impl<'a> Exporter<'a> {
-    pub fn new(args: &'a ScrapeArgs) -> anyhow::Result<Self> {
-        let mut exporter = Self { args, clients: HashMap::new() };
-        exporter.client(&args.target).context("cannot call the exporter")?;
-        Ok(exporter)
+impl Exporter {
+    pub fn new(
+        ScrapeArgs { target, exporter_token_file, exporter_ca, .. }: &ScrapeArgs,
+    ) -> anyhow::Result<Self> {
+        let (token_file, ca) = (exporter_token_file.clone(), exporter_ca.clone());
+        let args = ClientArgs { token_file, ca, ..ClientArgs::plain(target.join("/")?) };
+        Ok(Self { target: target.clone(), client: args.client().context("cannot call the exporter")?, args })
     }
 
-    /// The token goes only to the server that it was given for.
-    fn client(&mut self, url: &Url) -> anyhow::Result<&Client> {
-        let (server, is_own) = (url.join("/")?, url.origin() == self.args.target.origin());
-        if !self.clients.contains_key(&server) {
-            let token_file = self.args.exporter_token_file.clone().filter(|_| is_own);
-            let ca = self.args.exporter_ca.clone().filter(|_| is_own || url.scheme() == "https");
-            let args = ClientArgs { token_file, ca, ..ClientArgs::plain(server.clone()) };
-            let is_full = self.clients.len() > MAX_REDIRECTS;
-            self.clients.retain(|_, (args, _)| !is_full || args.token_file.is_some());
-            self.clients.insert(server.clone(), (args.clone(), args.client()?));
-        }
-        let (args, client) = self.clients.get_mut(&server).expect("it has just been made");
-        args.renew_token(client);
-        Ok(client)
-    }
-
+    /// It follows redirects itself, since `reqwest` would show the token to another server that redirects within itself.
     pub async fn fetch(&mut self) -> anyhow::Result<String> {
-        let (mut url, began) = (self.args.target.clone(), Instant::now());
+        self.args.renew_token(&mut self.client);
+        let (mut url, began) = (self.target.clone(), Instant::now());
         for _ in 0..=MAX_REDIRECTS {
             let path = format!("{}{}", url.path(), url.query().map_or(String::new(), |it| format!("?{it}")));
-            let request = self.client(&url)?.get(&path).timeout(TIMEOUT.saturating_sub(began.elapsed()));
+            let other = self.client.at_advertised(url.join("/")?.as_str(), None)?;
+            let client = if url.origin() == self.target.origin() { &self.client } else { &other };
+            let request = client.get(&path).timeout(TIMEOUT.saturating_sub(began.elapsed()));
             let request = request.header("Accept", ACCEPT).header("Accept-Encoding", "gzip");
             let response =
                 request.header("X-Prometheus-Scrape-Timeout-Seconds", TIMEOUT.as_secs()).send().await?;

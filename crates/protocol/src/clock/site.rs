@@ -1,9 +1,10 @@
 //! A site's clock. It sits between the site's state machine and its links, and follows the coordinators.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use super::reading::{Bounds, Heard};
-use super::{BORROW_AHEAD_MS, Clock, Purpose, Reading};
+use super::{BORROW_AHEAD_MS, Clock, Purpose, Reading, TOLERANCE_MS};
 use crate::message::{FromSite, Report, ToSite};
 use crate::{CoordinatorId, MachineTime};
 
@@ -31,6 +32,8 @@ pub struct SiteClock {
     borrowed: Option<Clock>,
     /// The earliest instant that it may go back to for that, if it may at all.
     borrows_from_ms: Option<u64>,
+    /// See [`Self::last_error`].
+    last_error: Ordering,
     pub(super) leader: Option<CoordinatorId>,
     /// When the next reading is due on each link. It is due at once on a link that is not here.
     due_ms: BTreeMap<CoordinatorId, u64>,
@@ -46,6 +49,7 @@ impl SiteClock {
             is_kept: false,
             borrowed: None,
             borrows_from_ms: None,
+            last_error: Ordering::Equal,
             leader: None,
             due_ms: BTreeMap::new(),
         }
@@ -85,6 +89,11 @@ impl SiteClock {
     /// Whether the time may rest on nothing but this machine's word. A coordinator that seconds it may have borrowed it.
     pub fn is_guess(&self) -> bool {
         !self.is_set && !self.is_kept
+    }
+
+    /// Whether it was ahead of the fleet's time or behind, when it had last drifted from that by more than is allowed.
+    pub fn last_error(&self) -> Ordering {
+        self.last_error
     }
 
     /// A link has come up or gone down.
@@ -128,6 +137,10 @@ impl SiteClock {
         };
         let bounds = reading.bounds(machine);
         if reading.is_set {
+            let offset_ms = self.clock.offset_ms(machine);
+            let ahead = bounds.behind(offset_ms - TOLERANCE_MS).map(|_| Ordering::Greater);
+            let error = ahead.or(bounds.ahead_of(offset_ms + TOLERANCE_MS).map(|_| Ordering::Less));
+            self.last_error = error.filter(|_| self.is_set).unwrap_or(self.last_error);
             self.clock.follow(machine, bounds, self.is_set);
         } else if self.leader == Some(from) && bounds.is_precise() {
             self.borrow(machine, bounds, reading.purpose == Purpose::Tell);

@@ -351,3 +351,12 @@ fn a_coordinator_and_the_only_site_that_is_up_share_a_time_although_the_site_is_
         assert!(fleet.worst_error_ms() <= 100, "{errors_ms:?}: {}", fleet.worst_error_ms());
     }
 }
+
+#[test]
+fn a_site_knows_which_way_it_has_drifted_and_takes_no_wrong_first_guess_for_that() {
+    let mut fleet = Fleet::start(&[0, 0, 0, HOUR_MS, 0]);
+    (fleet.machines[1].drift_ppm, fleet.machines[2].drift_ppm) = (10_000, -10_000);
+    fleet.pass_minutes(2);
+    let errors = Vec::from_iter(fleet.sites.iter().map(|site| site.last_error() as i8));
+    assert_eq!(errors, [1, -1, 0, 0]);
+}

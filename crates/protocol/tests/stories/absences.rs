@@ -399,7 +399,6 @@ fn a_takeover_that_loses_the_last_words_pages_nobody_for_an_absence() {
 
 /// A leader of ff81bee6 stores neither last sums nor verdicts for such a rule. See journal/bugs/upgrade-beside-an-absent-site-pages.md.
 #[test]
-#[should_panic(expected = "the upgrade has paged")]
 fn a_takeover_from_the_last_release_pages_nobody_for_an_absence() {
     let [config, _] = totals("above = 10");
     let mut stage = staged(&config, [-500, 100, 0]);
@@ -409,6 +408,8 @@ fn a_takeover_from_the_last_release_pages_nobody_for_an_absence() {
     stage.restore(Stored { last_sums: Default::default(), alerts: Default::default(), ..stage.back_up() });
     stage.run(15_000);
     assert_eq!(told(&stage), [""; 0], "the upgrade has paged");
+    stage.run_to(160.0);
+    assert_eq!(told(&stage), ["firing"], "the site has had its two minutes");
 }
 
 #[test]

@@ -48,6 +48,7 @@ mod scopes;
 mod shadow;
 mod shorter_beat;
 mod slices;
+mod sources;
 mod stage;
 mod starvation;
 mod storms;

@@ -12,6 +12,7 @@ mod keyed;
 mod mask;
 mod meaning;
 mod merged;
+mod metrics;
 mod recipe;
 mod requirement;
 mod split;

@@ -21,6 +21,8 @@ pub(crate) struct Recipe {
     pub(super) steps: Vec<NodeId>,
     /// The record fields of a key, by index. It is empty unless the rule is keyed.
     pub(super) by: Vec<(usize, FieldKind)>,
+    /// The fields that hold a metric's name.
+    pub(super) name_fields: Vec<usize>,
     /// For each sum, a hash of what it adds up and of the fields that it is kept by.
     pub keys: Vec<u64>,
     pub meanings: Meanings,
@@ -50,7 +52,8 @@ impl Recipe {
         let by_fields = by.iter().map(|&index| fields[index].clone()).collect();
         let meanings = Meanings::new(&graph, fields, counted, &tallies, by_fields);
         let by = by.iter().map(|&index| (index, fields[index].kind.clone())).collect();
-        Self { graph, tallies, counted, counted_if_keyed, wanted, steps, by, keys, meanings }
+        let name_fields = (0..fields.len()).filter(|&index| fields[index].path == "__name__").collect();
+        Self { graph, tallies, counted, counted_if_keyed, wanted, steps, by, name_fields, keys, meanings }
     }
 
     /// How many passes over a batch's columns it takes.

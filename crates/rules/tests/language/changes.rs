@@ -71,6 +71,8 @@ fn a_rule_names_the_metrics_that_pass_its_tests() {
     let named = [Some("a"), Some("a_total"), Some("b"), None, Some("c")]
         .map(|it| set.names_metric(&set.rules()[0], it));
     assert_eq!(named, [true, true, true, true, false]);
+    let fed = ["a", "b", "c"].map(|it| set.rules()[0].sums_of_metric(it));
+    assert_eq!(fed, [[true, true, false], [true, false, true], [true, false, false]]);
 }
 
 #[test]

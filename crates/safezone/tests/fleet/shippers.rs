@@ -308,15 +308,22 @@ async fn a_shipper_with_no_name_that_backs_off_for_45_s_after_its_sites_restart_
 -> Result<()> {
     let config = "window = '4s'\nlease = '2s'\nrule = [{ name = 'r', value = 'rate()', below = 50 }]";
     let mut cluster = Cluster::start(Spec::new(BINARY, config, 1)).await?;
+    // It goes on while the incidents are asked for, or a slow answer would let the total truly fall.
     let ship = async |cluster: &Cluster, length: Duration| {
-        let mut steps = tokio::time::interval(STEP);
-        for _ in 0..length.as_millis() / STEP.as_millis() {
-            steps.tick().await;
-            let post = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0))));
-            post.body("{}\n".repeat(10)).send().await?.error_for_status()?;
-        }
-        until(cluster, "/v1/incidents?state=open", "/total", 0).await?;
-        anyhow::Ok(until(cluster, "/v1/incidents", "/next", Value::Null).await?["total"].clone())
+        let (mut steps, url) = (tokio::time::interval(STEP), cluster.url(Node::Site(0)));
+        let post = || cluster.http().post(format!("{url}/v1/records")).body("{}\n".repeat(10)).send();
+        let keep_shipping = async {
+            loop {
+                steps.tick().await;
+                post().await?.error_for_status()?;
+            }
+        };
+        let count_incidents = async {
+            sleep(length).await;
+            until(cluster, "/v1/incidents?state=open", "/total", 0).await?;
+            anyhow::Ok(until(cluster, "/v1/incidents", "/next", Value::Null).await?["total"].clone())
+        };
+        tokio::select! { failed = keep_shipping => failed, total = count_incidents => total }
     };
     let before = ship(&cluster, Duration::from_secs(6)).await?;
     cluster.restart(Node::Site(0)).await?;

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 
+use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
 use super::frame;
@@ -14,6 +15,15 @@ pub const FILE: &str = "misread";
 pub struct Misread(Vec<(u64, u64, Vec<String>)>);
 
 impl Misread {
+    /// Stands among the fields for the `weight_field`. Every sum has the weights in it, so such batches count for no rule.
+    pub const WEIGHT: &str = "(weight)";
+
+    /// What can be made of the batches of these rules without those fields.
+    pub fn without(rules: &RuleSet, fields: &[String]) -> RuleSet {
+        let rest = rules.disbelieving(fields);
+        if fields.iter().any(|it| it == Self::WEIGHT) { rest.only(&[]) } else { rest }
+    }
+
     pub fn load(data: &Path) -> Self {
         frame::read_file(&data.join(FILE)).unwrap_or_default()
     }

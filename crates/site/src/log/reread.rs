@@ -10,7 +10,7 @@ use safezone_rules::{Batch, RuleSet};
 
 use super::format::{BatchGroup, Contents};
 use super::translate::Translation;
-use super::{Catalog, Segment, columns};
+use super::{Catalog, Misread, Segment, columns};
 use crate::excess::Excess;
 use crate::window::{Fill, Pane, PanesByDate, Stamp, UnseenGaps};
 
@@ -168,6 +168,10 @@ struct Reader<'a, V> {
 impl<V: Visitor> Reader<'_, V> {
     fn read(&mut self, segment: &Segment, contents: &Contents<'_>) -> anyhow::Result<()> {
         if let Some(header) = contents.header {
+            if segment.misread_fields(header).iter().any(|it| it == Misread::WEIGHT) {
+                self.gaps.note(Caveat::LostInput, segment.last.tick);
+                return Ok(());
+            }
             self.logged_rules = segment.rules(header, &self.logged_rules)?;
         }
         let is_changed = self.logged_rules.fields() != self.rules.fields();

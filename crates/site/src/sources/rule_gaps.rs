@@ -176,22 +176,27 @@ impl Sources {
         let turned_away = self.turned_away.get(&window_ticks).into_iter();
         let turned_away = turned_away.flat_map(|it| it.gaps(key, tick - window_ticks, tick, tolerance));
         gaps.extend(turned_away.filter(|gap| gap.is_growing || is_in_a_window(gap)));
-        gaps.extend(self.later_metric(rules, rule).filter(|gap| gap.concerns(rule, tick)));
+        gaps.extend(self.later_metrics(rules, rule).into_iter().filter(|gap| gap.concerns(rule, tick)));
         gaps
     }
 
     /// A rule that divides one metric by another is wrong for as long as its window has time with only one of them. So is a low
-    /// total, while its window has time in which its source read only other metrics.
-    fn later_metric(&self, rules: &RuleSet, rule: &Rule) -> Option<Gap> {
-        let (earliest, latest) = self.metrics.values().min().zip(self.metrics.values().max())?;
-        (latest.since(*earliest) > GRACE_TICKS).then_some(())?;
-        let named = self.metrics.iter().filter(|(metric, _)| rules.names_metric(rule, Some(metric)));
-        let (metric, latest) = named.clone().max_by_key(|(_, first)| **first)?;
-        let readers =
-            self.by_name.values().filter(|it| it.metrics.contains(metric) && may_fire_on_silence(rule));
-        let beside = readers.flat_map(|it| &it.metrics).filter_map(|it| self.metrics.get(it));
-        let earliest = named.map(|(_, first)| first).chain(beside).min()?;
-        (latest.since(*earliest) > GRACE_TICKS).then(|| Gap::up_to(Caveat::ShortLog, *latest))
+    /// total, while its window has time in which its source read only other metrics. A total can be stretched over that time.
+    fn later_metrics(&self, rules: &RuleSet, rule: &Rule) -> Vec<Gap> {
+        let firsts = self.metrics.values();
+        if firsts.clone().min().zip(firsts.max()).is_none_or(|(a, b)| b.since(*a) <= GRACE_TICKS) {
+            return Vec::new();
+        }
+        let named = Vec::from_iter(self.metrics.iter().filter(|it| rules.names_metric(rule, Some(it.0))));
+        let is_low = may_fire_on_silence(rule);
+        let gap = |&(metric, first): &(&String, &Tick)| {
+            let readers = self.by_name.values().filter(|it| is_low && it.metrics.contains(metric));
+            let beside = readers.flat_map(|it| &it.metrics).filter_map(|it| self.metrics.get(it));
+            let earliest = named.iter().map(|it| it.1).chain(beside).min()?;
+            let cause = if is_low { Caveat::ShortLog } else { Caveat::lacks_metric(metric) };
+            (first.since(*earliest) > GRACE_TICKS).then(|| Gap::up_to(cause, *first))
+        };
+        named.iter().filter_map(gap).collect()
     }
 
     /// Notes how each source is, and retires those whose time is up.

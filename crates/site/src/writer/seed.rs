@@ -39,7 +39,6 @@ impl Writer {
     /// Reads the log again for the fleet's rules, without the fields that were read otherwise than by those.
     pub fn replace_seed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
         let seeds = logged_rule_sets(&self.data)?;
-        // Every sum has the weights in it, so no rule can do without them as it can without a field.
         if seeds.last().is_some_and(|seed| seed.weight_field() != rules.weight_field()) {
             tracing::warn!(
                 "the fleet has another weight_field, so the true counts of the records so far are lost"
@@ -51,7 +50,8 @@ impl Writer {
             self.state.save(|state| state.note_loss(Place { tick, position: 0 }))?;
         }
         for seed in seeds {
-            let fields = seed.fields_read_otherwise_by(&rules);
+            let mut fields = seed.fields_read_otherwise_by(&rules);
+            fields.extend((seed.weight_field() != rules.weight_field()).then(|| Misread::WEIGHT.into()));
             if !fields.is_empty() {
                 tracing::warn!(
                     ?fields,

@@ -63,7 +63,7 @@ async fn redirects_are_followed_and_the_token_stays_with_its_own_server() {
     let page = async |headers: HeaderMap| {
         if headers.contains_key("authorization") { "r 1\nr{a=\"b\"} 1\n" } else { "r 1\n" }
     };
-    let other = listen(Router::new().fallback(page)).await;
+    let other = listen(Router::new().route("/", get(Redirect::temporary("/again"))).fallback(page)).await;
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "secret").unwrap();
     let too_many = Err("the exporter redirects more than 10 times".to_owned());

@@ -5,8 +5,7 @@ use super::panel::Role;
 use super::{Attempt, LedgerProver, Panel, Phase};
 use crate::message::Share;
 use crate::message::ledger::{Bucket, Statement, Terms};
-use crate::monitor::LastWord;
-use crate::monitor::{Regrouping, Scope};
+use crate::monitor::{LastWord, Regrouping, Scope, may_fire_on_silence};
 use crate::{Now, SiteId, Tick};
 
 /// An incident waits for a site that left with twice this part in it, and only a cut can tell that.
@@ -204,6 +203,7 @@ impl LedgerProver {
                 let new = (step.log, &step.window.gaps);
                 let is_outlived = old.is_some_and(|it| {
                     LastWord::is_outlived((it.log, &it.window.gaps), new)
+                        || (it.window.gaps.trail(it.tick) && may_fire_on_silence(&self.rule))
                         || (step.start.is_some() && scope.lost_through(*site) > feed.lost_through)
                 });
                 outlived.extend(is_outlived.then_some(*site));

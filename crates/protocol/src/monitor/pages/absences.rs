@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
+use itertools::izip;
 use safezone_rules::{Rule, Window};
 
 use super::last_words::LastWords;
@@ -56,6 +57,8 @@ pub(in crate::monitor) struct Absences {
     serial: u64,
     /// An earlier leader has judged every alert through this tick, and stored its verdicts.
     judged_through: Tick,
+    /// Whether the store had no last sums for this monitor. A leader that stored none has stored no verdicts either.
+    pub lacks_verdicts: bool,
 }
 
 /// A site that is missing from a round, or whose sums have gaps there.
@@ -124,6 +127,9 @@ pub(super) struct Young {
     pub uncovered: Vec<f64>,
     /// Whether most of those lack something, and have covered less than `unseen_for`.
     pub is_brief: bool,
+    /// The sites that began to read one of its metrics later than another, and for each sum whether it lacks that metric's past.
+    pub tilted: Vec<SiteId>,
+    pub lacks_metric: Vec<bool>,
 }
 
 /// What one round lacks, for all its keys.
@@ -201,7 +207,7 @@ impl Absences {
 
     /// An earlier leader has judged every alert through this tick.
     pub fn go_on_from(&mut self, tick: Tick) {
-        self.judged_through = tick;
+        self.judged_through = if self.lacks_verdicts { Tick(0) } else { tick };
     }
 
     /// Goes on from the same groups' monitor from before an edit. After a new value or limit, rule 3 is decided again.
@@ -375,10 +381,18 @@ fn weights(rule: &Rule, tick: Tick, holes: Option<&Gaps>, since: Tick) -> [[Vec<
 
 fn young(rule: &Rule, tick: Tick, at_hand: &[SiteId], gaps: &BTreeMap<SiteId, Gaps>) -> Option<Young> {
     let (mut uncovered, mut brief) = (vec![0.0; rule.windows.len()], 0);
-    for (_, gaps) in
+    let (mut tilted, mut lacks_metric) = (Vec::new(), vec![false; rule.windows.len()]);
+    for (site, gaps) in
         gaps.iter().filter(|(site, it)| at_hand.binary_search(site).is_ok() && it.iter().any(is_of_youth))
     {
         let gaps = Gaps::from_iter(gaps.iter().filter(|gap| is_of_youth(gap)).cloned());
+        for (metric, through) in gaps.iter().filter_map(|gap| Some((gap.cause.metric()?, gap.through))) {
+            let each = izip!(&mut lacks_metric, &rule.windows, rule.sums_of_metric(metric));
+            each.for_each(|(lacks, window, is_fed)| {
+                *lacks |= is_fed && window.ticks_at(tick.0).start <= through.0
+            });
+            tilted.extend((tilted.last() != Some(site)).then_some(*site));
+        }
         let mut is_brief = false;
         for (all, window) in uncovered.iter_mut().zip(&rule.windows) {
             let own = gaps.uncovered(*window, tick).unseen;
@@ -389,5 +403,5 @@ fn young(rule: &Rule, tick: Tick, at_hand: &[SiteId], gaps: &BTreeMap<SiteId, Ga
     }
     uncovered.iter().any(|it| *it > 0.0).then_some(())?;
     uncovered.iter_mut().for_each(|all| *all /= at_hand.len() as f64);
-    Some(Young { uncovered, is_brief: 2 * brief > at_hand.len() })
+    Some(Young { uncovered, is_brief: 2 * brief > at_hand.len(), tilted, lacks_metric })
 }

@@ -145,8 +145,9 @@ impl<'a> Values<'a> {
 
     /// Whether that is across, and a rule that has only just begun has seen enough to say so. No word lasts for a new incident.
     pub fn is_filled_across(&self, track: &Track, except: &[SiteId]) -> bool {
-        let is_across = self.filled(&Track::default(), except) == Some(Level::Across);
-        (is_across || self.goes_on_without_excused(track, except)) && !self.is_too_young()
+        let is_across = self.filled(&Track::default(), except) == Some(Level::Across)
+            || self.goes_on_without_excused(track, except);
+        is_across && !self.is_too_young() && !self.may_be_tilted(track)
     }
 
     /// `None` if no site that counts knows the key.
@@ -243,6 +244,15 @@ impl<'a> Values<'a> {
     fn is_too_young(&self) -> bool {
         let Some(young) = self.lacks.young(self.run).filter(|it| it.is_brief) else { return false };
         self.may_come_nearer(|nth| young.uncovered[nth] > 0.0)
+    }
+
+    /// Whether the value is across only with sites that lack the past of one of its metrics, and that past could take it back.
+    fn may_be_tilted(&self, track: &Track) -> bool {
+        self.lacks.young(self.run).is_some_and(|young| {
+            !young.tilted.is_empty()
+                && self.may_come_nearer(|nth| young.lacks_metric[nth])
+                && !self.is_across_without(track, &young.tilted)
+        })
     }
 
     /// Whether adding to the sums that pass a test could bring the value nearer to the limit.

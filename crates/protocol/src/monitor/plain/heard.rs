@@ -106,6 +106,9 @@ impl Heard {
         let is_outlived = old.is_some_and(|old| {
             LastWord::is_outlived((old.log, &old.sample.gaps), (part.log, &part.sample.gaps))
         });
+        if self.is_low && old.is_some_and(|old| old.sample.gaps.trail(old.sample.tick)) {
+            self.last_words.push((site, self.by_site[&site].word(true)));
+        }
         let earlier = self.by_site.get_mut(&site).and_then(|old| old.earlier.clone());
         let earlier = earlier.filter(|it| part.sample.tick < it.sample.tick + self.unseen_for_ticks);
         let whole_through = part.sample.gaps.iter().map(|gap| gap.from).max().unwrap_or_default();

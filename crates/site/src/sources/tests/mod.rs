@@ -277,12 +277,12 @@ fn a_rule_that_has_had_no_record_goes_by_all_records_and_so_does_one_that_is_add
 }
 
 #[test]
-fn a_metric_that_is_read_later_than_another_of_its_rule_leaves_that_rule_a_short_log() {
+fn a_metric_that_is_read_later_than_another_of_its_rule_leaves_that_rule_a_gap_that_names_it() {
     for (head_start, is_short) in [(1, false), (70, true)] {
         let mut rig = Rig::new(TWO_METRICS);
         rig.run(head_start, |rig| rig.scrape("a", "requests", 100));
         rig.run(55, |rig| rig.scrape("a", "requests errors", 100));
-        assert_eq!([0, 1].map(|rule| rig.gaps[rule].has(&Caveat::ShortLog)), [is_short, false]);
+        assert_eq!([0, 1].map(|rule| rig.gaps[rule].has(&Caveat::lacks_metric("errors"))), [is_short, false]);
         rig.run(5, |rig| rig.scrape("a", "requests errors", 100));
         assert!(rig.gaps[0].is_empty());
     }

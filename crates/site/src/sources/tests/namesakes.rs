@@ -97,7 +97,7 @@ fn a_restart_with_another_metric_leaves_no_entry_behind_and_shows_when_that_metr
         ["c", "d"].into_iter().for_each(|it| rig.scrape(&format!("web&shipper={it}"), "requests errors", 10))
     });
     assert_eq!(rig.names(), ["web", "web #2"]);
-    assert!(rig.gaps[0].has(&Caveat::ShortLog) && rig.gaps[1].is_empty());
+    assert!(rig.gaps[0].has(&Caveat::lacks_metric("errors")) && rig.gaps[1].is_empty());
 }
 
 #[test]

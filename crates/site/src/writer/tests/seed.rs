@@ -73,7 +73,8 @@ fn records_that_an_old_seed_has_weighed_otherwise_are_lost_input_for_one_window(
         site.writer.correct_seed(fleets().into()).unwrap();
         site.take(r#"{"w": 100, "x": 20}"#);
         for _ in 0..2 {
-            assert_eq!(site.window().1, has_records.then_some(safezone_protocol::Caveat::LostInput));
+            let flaw = has_records.then_some(safezone_protocol::Caveat::LostInput);
+            assert_eq!(site.window(), (vec![100, 2_000], flaw));
             site.restart();
         }
         site.pass(6 * super::MINUTE_MS);
@@ -106,5 +107,31 @@ fn a_field_that_was_misread_costs_the_other_rules_nothing_of_a_checkpoint() {
             ["20"]
         );
         site.restart_with(&fleets);
+    }
+}
+
+#[test]
+fn records_that_a_member_has_weighed_by_a_missed_edit_leave_its_checkpoint_and_its_keys() {
+    let rules = "[[rule]]\nname = 'all'\nvalue = 'count()[1h]'\nabove = 1\n\
+                 [[rule]]\nname = 'each'\nvalue = 'count()[1h]'\nby = ['x']\nabove = 1\n";
+    let [old, fleets] = ["v", "w"].map(|it| format!("weight_field = '{it}'\n{MEAN_OF_X}{rules}"));
+    let mut site = Site::new(&old);
+    site.writer.keep_state(&Requests { term: Some(Term(1)), ..Requests::default() });
+    site.take(r#"{"v": 900, "w": 2, "x": 10}"#);
+    site.pass(5000);
+    site.try_seal();
+    site.save_checkpoint();
+    site.take(r#"{"v": 900, "w": 2, "x": 10}"#);
+    site.pass(5000);
+    site.writer.correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into()).unwrap();
+    site.take(r#"{"v": 900, "w": 2, "x": 20}"#);
+    for _ in 0..3 {
+        assert_eq!(site.window(), (vec![2, 40, 2], Some(safezone_protocol::Caveat::LostInput)));
+        let sealed = site.seal_groups();
+        let keys = sealed.groups[0].1.iter().map(|(_, key, _)| String::from_iter(key.values()));
+        assert_eq!(Vec::from_iter(keys), ["20"]);
+        site.restart_with(&fleets);
+        site.idle(1);
+        site.save_checkpoint();
     }
 }
