@@ -13,6 +13,9 @@ use crate::window::{Extent, Lookback, cells};
 
 /// A queue's panes lie in about this many slabs.
 const SLABS: usize = 128;
+/// Parts of a pane that are this large are joined so many at a time, which takes half the work of joining them in pairs.
+const LARGE_PART_BYTES: usize = 512;
+const LARGE_PARTS: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(super) struct Queue {
@@ -348,11 +351,14 @@ impl KeyedPane {
     /// Takes more cells of a sum. Parts of about one size are joined, so that a pane that grows long after it has closed has
     /// few of them, and yet no cell is copied often.
     fn add(&mut self, place: usize, mut packed: Bytes) {
-        while let Some(last) = self.sums.iter().rposition(|(its, _)| *its == place)
-            && self.sums[last].1.len() <= 2 * packed.len()
-        {
-            let (_, earlier) = self.sums.remove(last);
-            packed = cells::sort_to_bytes(cells::iter(&earlier).chain(cells::iter(&packed)).collect());
+        loop {
+            let others = if packed.len() < LARGE_PART_BYTES { 1 } else { LARGE_PARTS - 1 };
+            let own = self.sums.iter().enumerate().rev().filter(|(_, (its, _))| *its == place);
+            let alike = own.take_while(|(_, (_, part))| part.len() <= 2 * packed.len());
+            let Some(first) = alike.map(|(index, _)| index).nth(others - 1) else { break };
+            let earlier = Vec::from_iter(self.sums.extract_if(first.., |(its, _)| *its == place));
+            let parts = earlier.iter().map(|(_, part)| part).chain([&packed]);
+            packed = cells::sort_to_bytes(parts.flat_map(|part| cells::iter(part)).collect());
         }
         self.sums.extend((!packed.is_empty()).then_some((place, packed)));
     }

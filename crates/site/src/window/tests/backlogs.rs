@@ -96,3 +96,25 @@ fn a_source_that_always_trails_takes_about_the_room_of_one_that_does_not() {
     };
     assert!(saved_bytes(1200) < 2 * saved_bytes(0), "{} and {}", saved_bytes(1200), saved_bytes(0));
 }
+
+#[test]
+fn large_batches_of_one_earlier_date_add_up_and_leave_together() {
+    let mut site = Site::new(rules(&[("mean(x)", 100, BY_KEY)]));
+    site.take("fresh", 1);
+    for position in 2..100 {
+        let keys = Vec::from_iter((0..600).map(|nth| (nth * (1 + position % 3)).to_string()));
+        let columns = vec![(0..600).collect(), vec![1_000; 600], vec![0; 600]];
+        let batch =
+            Batch { records: 600, columns, dictionaries: vec![keys.iter().collect()], ..Batch::default() };
+        let pane = Pane::of(site.window.rules(), &batch).dated(Some(site.tick - 50));
+        site.window.push_pane(site.tick, Span { first: position, last: position }, &pane);
+        site.dates.push(site.tick - 50);
+        site.log.push((site.tick, batch));
+    }
+    site.window.seal(site.tick, |_, _| true);
+    site.tick = site.tick + 1;
+    site.save_and_restore();
+    let mut counts = counts(&mut site, 6, |_| ());
+    counts.dedup();
+    assert_eq!(counts, [1 + 98 * 600, 1]);
+}
