@@ -45,7 +45,8 @@ fn a_true_fall_in_a_buffered_log_pages_however_high_the_traffic_was_at_its_first
 fn with_a_new_metric(value: &str, sites: &[usize], before: i128, after: [i128; 3]) -> Stage {
     let value = value.replace("SOME", "sum(__name__ == 'some')");
     let rule = format!("name = 'r'\nvalue = \"{value}\"\nwindow = '10m'\nabove = 0.05");
-    let mut stage = Stage::with_config(1, &format!("fields.__name__.type = 'string'\n[[rule]]\n{rule}"));
+    let fields = "fields = { __name__.type = 'string', nan = { type = 'number', default = 0 } }";
+    let mut stage = Stage::with_config(1, &format!("{fields}\n[[rule]]\n{rule}"));
     stage.windows = [[before + 1_000, before]; 3];
     stage.run_to(30.0);
     let gaps = Gaps::up_to(Caveat::lacks_metric("some"), Stage::tick_ending(30.0));
@@ -62,8 +63,10 @@ fn a_ratio_pages_beside_a_newly_read_metric_only_if_it_is_across_whatever_that_m
     let successes = |sites, after| with_a_new_metric("1 - SOME / (count() - SOME)", sites, 1_000, after);
     assert_eq!(told(&successes(&[0], [500, 1_000, 1_000])), [""; 0]);
     assert_eq!(told(&successes(&[0], [500, 800, 1_000])), ["firing"]);
-    let errors = with_a_new_metric("SOME / (sum(__name__ == 'all') + 3000)", &[0, 1, 2], 0, [500; 3]);
-    assert_eq!(told(&errors), ["firing"]);
+    for divisor in ["__name__ == 'all'", "__name__ == 'some' and nan == 1"] {
+        let errors = with_a_new_metric(&format!("SOME / (sum({divisor}) + 3000)"), &[0, 1, 2], 0, [500; 3]);
+        assert_eq!(told(&errors), ["firing"], "{divisor}");
+    }
 
     let mut stage = successes(&[0, 1, 2], [500; 3]);
     stage.run_to(630.0);

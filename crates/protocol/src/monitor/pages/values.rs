@@ -247,10 +247,11 @@ impl<'a> Values<'a> {
     }
 
     /// Whether the value is across only with sites that lack the past of one of its metrics, and that past could take it back.
+    /// It is taken to have had nothing that the metric has not had since, such as a NaN.
     fn may_be_tilted(&self, track: &Track) -> bool {
         self.lacks.young(self.run).is_some_and(|young| {
             !young.tilted.is_empty()
-                && self.may_come_nearer(|nth| young.lacks_metric[nth])
+                && self.may_come_nearer(|nth| young.lacks_metric[nth] && self.sums[nth] != 0)
                 && !self.is_across_without(track, &young.tilted)
         })
     }
