@@ -33,13 +33,23 @@ A line is dated by its own time, clamped to the time in which it can have been w
 - **A batch stands for a 50th of its age, from 0.5 s to 2 s, and beyond ten minutes for a 300th.** With 2 s at any age, a window of 12 s read 1,352 for a steady 1,200, since a batch leaves all at once. And with 2 s throughout, a `scrape` that was away for a month would send 1.3 million batches, and it now sends under 3,000.
 - **Each increase rounds at its own phase.** Rounding all of them down would put 3,000 series that gained one each into the last batch. Each batch now has its share of them, within 3.
 
-## A buffered log can still page
+## The last word of a buffered log
 
-The review's `buffered_log_pages_for_steady_traffic` has nginx flush every 20 s under a window of 10 s. On a busy machine it paged after every flush in 2 of 12 runs.
-In those two, the page from before the first flush resolved at 22.1 and 22.4 s, and in the other ten by 21.8 s.
+The review's `buffered_log_pages_for_steady_traffic` has nginx flush every 20 s under a window of 10 s. It paged after every flush in 2 of 12 runs.
+The source's gap begins at the first flush, and never ends. If the leader had had no sums in the second before the site reported it, the last word was the 0 from before that flush, for good.
+The same cause hid a true fall, which nobody had seen: a last word from a busy hour filled the gap all night.
 
-The likely cause is a race. The source's gap begins 2.2 s after the first flush, and never ends. If the leader has had no sums in between, the site's last word is the 0 from before the flush, and stays so.
-A last word would have to be renewed from later sums while a closed gap lasts. That was not built. Both failures were of the latest build, which had 6 of the runs, so a regression is not ruled out.
+| Option | |
+|---|---|
+| A flush covers the time up to it, so the gap closes each time | Each of nginx's workers has a buffer, so one flush is not all the lines |
+| `tail` sends each line a whole flush late, dated then | No gap, and exact. But a surge that fills the buffer at once would be held back for minutes |
+| Begin the gap a beat later | A timer, and no help to a rule that is judged at heartbeats |
+| **Under a total that fires on silence, sums that end in such a gap renew the last word** | They are filled by the older word, as those of a site that leaves are. So the word rises at once, and falls with the covered part of the window |
+
+Other rules keep their first word, since renewing it costs a keyed rule a pass over the site's statements at each beat.
+A window that is shorter than the flush has no covered part, so its word never falls. A fall that stops short of silence has a ticket there, which is a stated bias.
+
+The two stories in `stories/sources.rs` fail without the change: one has ten false pages in 200 s, and the other misses its page.
 
 ## How a loss is told
 
@@ -117,5 +127,29 @@ A line that nginx wrote always has a reading. So spaces are dropped only from a 
 
 ## What it cost
 
-The aim was no more lines than before, and that is missed. Without tests, the two had 3,487 lines, and have about 4,300. What was deleted is outweighed by what they could not do before: patterns, dating, `scrape`'s state, a parser and a client that read what Prometheus reads, old states, and two addresses for a site.
-We read them through for more to cut. What could go is the search for a rotation in nearby folders, the mending of damaged gzip members, and the skipping of repeats after a break. Each would turn lines that count today into a hole or count them twice, so they stay.
+The aim was no more than the 3,487 lines of before, and that is missed: without tests there are 4,309. What was deleted is outweighed by what they could not do before: patterns, dating, `scrape`'s state,
+a parser and a client that read what Prometheus reads, old states, and two addresses for a site.
+
+A search for repeated runs of three lines found only boilerplate. One client in place of one for each server saved 11 lines. We then switched off each remaining guess in turn, and ran the crate's 160 tests. The lines are estimates from reading.
+
+| Without | Lines | Tests that fail | A user would get |
+|---|--:|--:|---|
+| The skipping of repeats after a break | 130 | 12 | An edited log counted twice |
+| The check for copied and unpacked logs | 90 | 2 | A false page |
+| Compressors other than gzip | 70 | 2 | Lost lines |
+| The mending of damaged gzip members | 65 | 2 | A log that stops at a full disk's cut |
+| The search in nearby folders | 45 | 3 | Lost lines |
+| The comparison of files that begin alike | 45 | 4 | Lost lines |
+| The notice of a flush | 45 | 1 | A false page after each flush |
+| A date in a name as a pattern | 20 | 2 | No input from midnight |
+| The check that a page ends its last line | 10 | 1 | A counter's whole past as a surge |
+
+All of them together would leave about 3,800 lines, so the limit cannot be met by removing guesses, and each one prevents a wrong count. They stay.
+
+Of the plumbing, only redirects have a library that we already use. With `reqwest` 0.12.28 following them, the exporter's token went to another server that redirected within itself, since each hop starts from the first request's headers.
+`redirects_are_followed_and_the_token_stays_with_its_own_server` now has that case. Its `gzip` feature would save eight lines, and turn compression on for every client in the product.
+
+## Files as people save them
+
+We rewrote an access log, a JSON log, an exporter's page, a file of alerts and a rule file in 12, 29, 12, 31 and 26 ways, such as with a byte-order mark or CRLF, and gave each to the real programs. Three differences had no message.
+`tail` waits for the end of a last line that has no newline, and so for all of a log whose lines end in a bare CR. And a number that is null counts as absent. All three are as meant, so nothing was changed.

@@ -105,9 +105,17 @@ So each report says since when the site has input, for as long as a rule looks f
 
 ## What it costs on the wire
 
-Four sites of `safezone local` had steady input for one calm rule, and we read the coordinator's `safezone_link_bytes_total` over 180 s. With 30 named sources at each, 80 reports took 1,029 bytes.
-With the same records under no name, 82 took 697. With 126 bytes for each packet, that is 138.9 against 134.5 for a report, or 3.3% more.
-A site's reports do not depend on the other sites, so we take that to hold for 800 sites and 24,000 sources. That fleet was not run.
+800 sites of `safezone local` had 30 sources each, and steady input for one calm rule over an hour. Each source sent a batch a minute. We read the coordinator's `safezone_link_bytes_total` over 120 s.
+
+| | Reports | Bytes | A report, with 126 for its packet |
+|---|--:|--:|--:|
+| No names | 11,200 | 156,868 | 140.0 |
+| 24,000 sources, all listed as `up` | 10,417 | 200,148 | 145.2, or +3.7% |
+
+Both have a report every 9 s, and differ only in where the 120 s fell. Four sites had given +3.3%.
+
+Our first run had 64,000 reports. Its sources joined one at a time, so that every site's list changed at every beat for a minute. Each change costs four messages, which spent the leader's budget, and the rule was pushed for minutes afterward.
+That is the budget's bound at work, and such a fleet is not calm. A changed list could wait for the heartbeat, at the price of a later ticket. That was not tried.
 
 ## The oracle
 
@@ -127,7 +135,7 @@ At 8902c383, 150 plain seeds from 1,000 had no failure. Of 200 seeds from 100 wi
 |---|---|
 | 215 with `--backlogs` | The late records of a site were most of one source's, which the checker had not been told. That is mended |
 | 245 with `--backlogs` | A page was held for a site that could not be what kept it open, also without `--sources`. Its plan passes after later changes to the pages, and was not traced |
-| 23 and 39 with `--still` | A page ends and comes again. In both, a site goes on maintenance. In 39 it had just restarted and its sources lagged, so rule 8 may have dropped its last word. Neither is traced further |
+| 23 and 39 with `--still` | A page ends and comes again. In both, a site goes on maintenance. In 39 it had just restarted and its sources lagged, and rule 8 dropped its last word. That rule now drops it at once only for a site that is missing, and both plans pass |
 
 ## What real processes showed
 

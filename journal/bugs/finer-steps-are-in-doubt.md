@@ -25,6 +25,16 @@ A record early in that minute and one late in it leave the site in the same stat
 **Why not for keyed rules.** A day has 1,440 steps, and would have 6,240. That is up to four times the memory of a site's largest tables, for every such rule, edited or not. Counting the whole old step would instead make records leave up to a minute late, where
 [the reference](../../docs/reference/rules.md#windows) promises 10 s. So such a rule says that it is in doubt, which hides nothing.
 
+**What finer steps would cost, measured.** We fed a day of 1,000 uneven keys to a window with the day's table alone, and to one that also had five hours by 10 s and 50 minutes by the second, in a development build.
+
+| Records a second | Saved bytes | Time |
+|--:|---|---|
+| 5 | 565,422 and 731,651, or +29% | 1.1 and 2.3 s |
+| 50 | 2,280,526 and 2,924,250, or +28% | 3.9 and 5.5 s |
+
+So our guess of four times the memory was wrong for uneven keys, since a short step has few of them. But each record is added three times, for every long keyed rule and for ever, where sources were allowed a tenth of a site's processor time.
+That is too much for an hour of needless doubt after a rare edit, so the spare tables were not built.
+
 **What cannot shorten it.** The log has the ticks of the last 10 minutes, which the window's start reaches last. Using it would end an hour's doubt after 50 minutes, and a longer log is already used if it covers the whole window.
 A start that falls between two old steps is exact, but that is one step in six, and the rule would turn SAFE for 10 s in each minute. An old step without records is already no reason for doubt, unless it lies between two that have some.
 

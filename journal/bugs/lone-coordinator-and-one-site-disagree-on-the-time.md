@@ -1,6 +1,6 @@
 # A lone coordinator that restarts, and hears only one site, cannot tell whose clock is wrong
 
-**Open.** Found by a sweep of the simulator at 408d672c, with seeds 9910308068 and 9910302023 of `--clocks`. It was not shown on real processes.
+**A stated bias.** Found by a sweep of the simulator at 408d672c, with seeds 9910308068 and 9910302023 of `--clocks`. It was not shown on real processes.
 
 Both take a lone coordinator that restarts, a site that has just rebooted, one wrong clock between the two, and every other site out of reach. Both end once a second site is heard.
 

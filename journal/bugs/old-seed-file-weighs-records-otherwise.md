@@ -1,6 +1,6 @@
 # A new site was SAFE over records that its old seed file had not weighed
 
-**Partly fixed.** Found by the outside review of ff81bee6 as a lead beside [the misread paths](new-site-reads-records-by-its-old-seed-file.md), and confirmed by a test on real processes.
+**Fixed.** Found by the outside review of ff81bee6 as a lead beside [the misread paths](new-site-reads-records-by-its-old-seed-file.md), and confirmed by a test on real processes.
 
 **How it showed.** The fleet had gained a `weight_field`. A new site that reached no coordinator at its start took a record of the weight 900 by its old `--config`. It counted as one, and a limit of 100 was SAFE.
 
@@ -12,6 +12,8 @@
 
 **Cost.** That site's rules say `lost_input` for a window, or until `sites accept-loss`.
 
-**What is left.** The misweighed records stay in the sums, so they can page as a partial finding. A member that is cut off during such an edit counts them, as it does with a `path`.
+**The misweighed records** at first stayed in the sums, so they could page as a partial finding. The weight now counts as a [misread field](new-site-reads-records-by-its-old-seed-file.md) that every rule reads, so those batches count for none.
+That holds too for a member that was cut off during such an edit. `records_that_a_member_has_weighed_by_a_missed_edit_leave_its_checkpoint_and_its_keys` had a count of 1,802 where 2 is right.
+It is still a loss, and not `lacks_field` as for a path, so that the site's last word fills the window. As for a path, the site gives up the older sums of its long windows too.
 
 **The lead's other settings.** A `default` is applied when records are summed and is not logged, so a seed's does no harm. Under a seed's looser `max_age`, a late record counts, as it does at a member before an edit.

@@ -1,6 +1,6 @@
 # A lone coordinator's fast clock ends a maintenance for a moment
 
-**Open.** The simulator found it at e110ca23, with seed 73 of `--clocks`.
+**A stated bias.** The simulator found it at e110ca23, with seed 73 of `--clocks`.
 
 **How it shows.** A lone coordinator reboots 97 days ahead, and leads by that time. Until it hears a site it calls all five missing, where one is on maintenance. The status is UNCERTAIN either way, and names one site too many for 0.7 s.
 The first site's reading puts the time right within 50 ms, and the maintenance is still in the store.

@@ -17,4 +17,21 @@
 **Soon after boot,** a slew raised the mean correction, and was left out only in part. The mean now counts only once it is within a tenth of the present correction. `a_slew_soon_after_boot_does_not_pass_for_a_bad_crystal` shows it.
 So a crystal that is over 500 parts per million off is allowed for only once NTP has run for nine tenths of the uptime. A slew that has lasted as long looks just like it, and `a_slew_that_has_lasted_for_most_of_the_uptime_does_not_pass_for_a_bad_crystal` is expected to fail.
 
-**Why that stays.** The fleet's readings could tell the two apart, since a bad crystal drifts from them and a slewed clock's raw counter does not. The steady clock would then have to take its rate from the protocol, which runs off it. That was not built or tried.
+**The fleet tells the two apart** at a site. Only a slew takes a clock away from the fleet's time in the direction of the correction. So once a coordinator's reading has found a site ahead, its steady clock leaves out a lasting correction that speeds it up, and likewise if behind.
+A wrong choice undoes itself, since the clock then errs the other way.
+
+| Option | |
+|---|---|
+| Ask the kernel. chrony puts the offset that it has yet to slew into `esterror` | Exact, and it would serve the leader too. But `adjtimex` is not in `@system-service`, so the packaged units would kill the process |
+| Learn a rate from two readings | It is wrong by as much again when the slew ends |
+| **Choose between the raw rate and the corrected one, by the sign of the last error** | No threshold, and nothing changes on a sound clock |
+
+We restarted one site of three on kernel clocks that a scratch build faked, and polled its rule for 100 s. No real NTP daemon was run.
+
+| The site's clock since boot | Not SAFE before | Now |
+|---|--:|--:|
+| Slewed by +8.3% | 57 s, to the end | 4 s, all in the first 15 |
+| Slewed by -8.3% | 0 | 0 |
+| A crystal that NTP corrects by +2% | 0 | 0 |
+
+**What is left.** Those first seconds, after each start of such a site. And a leader still follows its own slew, since it hears the sites' clocks only once a minute.
