@@ -59,8 +59,8 @@ async fn each_line_of_nginxs_log_counts_once_across_rotations_and_kills() {
         clock::sleep_until(start_ms + x as u64).await;
         cluster.http().get(format!("http://{address}/?x={x}")).send().await.unwrap();
         match x % 600 {
-            // nginx goes on writing to the old file for a while.
-            100 => fs::rename(dir.join("access.log"), dir.join(format!("access.log.{x}"))).unwrap(),
+            // nginx goes on writing to the old file for a while. A `tail` that never saw a file needs its name to be a usual one.
+            100 => fs::rename(dir.join("access.log"), dir.join(format!("access.log.{}", x / 600))).unwrap(),
             250 => assert!(nginx().args(["-s", "reopen"]).status().unwrap().success()),
             // The batch that is stalled is logged after its sender is gone, and is then sent again.
             300 => disk::begin(&cluster, "stall"),
