@@ -78,7 +78,7 @@ that no incident crosses into it, and that nobody leads in the old generation on
 
 **One script gave way.** `restore_resolves_a_firing_page` failed on any resolution after a restore, and the old page must now resolve. A mended copy has the same workload, and watches 15 s longer.
 It follows each incident that on-call is told of, and fails if none is open at any moment, if there is more than one repeat, or if an old page is left open. With `running` or `control` it allows no repeat.
-It also fails if a page fires after its resolution, resolves twice, or is notified again unchanged. All four cases pass. With etcd restored, on-call had the new page 23.5 s after the restore, under a `for` of 20 s, and the old one's resolution 3 s later.
+It also fails if a page fires after its resolution, resolves twice, or is notified again unchanged. All four cases pass. On-call had the new page 23 to 25 s after the restore, under a `for` of 20 s, and the old one's resolution 3 s later.
 
 The product cannot pass the original without giving up the design. That takes either the old page's id, which is adoption, or an old page that stays open beside its successor, so that a receiver holds two pages for one incident.
 `on_call_has_a_page_open_all_through_a_restore_which_repeats_it_once_and_a_restart_never` is the repository's own test of this, behind a real Alertmanager, and allows only two sequences of notifications.
@@ -99,4 +99,4 @@ Of 1,000 seeds of `sim --restores`, five were wrong.
 Three cures for 7420096 were weighed. Serving no term before the clock reaches it adds up to 4 s to each failover of five coordinators. Starting a minute ahead when there is no file only shifts the clock, for the next such loss.
 Waiting a lease for a site delays every new fleet and every first upgrade, and the lead of a term has no bound that a wait could rest on.
 
-Of 600 further seeds, from 7430000, one was wrong. In 7430555 a rule was SAFE again after a restore, its leader was lost 4 s later, and the next one waited out `keep_firing_for` once more. By reading, the store had neither its review nor a watermark yet. That is not mended.
+Of 600 further seeds, from 7430000, one was wrong. In 7430555 a rule was SAFE again after a restore, its leader was lost 4 s later, and the next one waited out `keep_firing_for` once more. A guess that a relabelled site caused it was wrong, and it is not traced.

@@ -18,7 +18,7 @@ Four equal sites with 150 recent requests each, in 200 draws (`a_quantile_a_burn
 |---|---|---|
 | p99 | 1 | 200 |
 | Burn rate over two windows, of failures or of successes | 0 | 200 |
-| z-score against the hour before | 2 | 200 |
+| z-score against the hour before | 3 | 200 |
 | z-score against the last hour | 0 | 200 |
 
 **Wrong guesses.** The first z-score took the baseline's variance plus the square of the rest's shift, and blamed 27 of 200: a failure is a few very slow requests, which scatter far more than that. Now a site may differ from the rest by as much as those have moved.
@@ -64,3 +64,44 @@ Asking for the rows in view does not converge: in an ebb each falls down the lis
 
 **So the leader asks for the worst rows, as a query does.** The answer is exact, and its last row bounds every other group, so the stale ones rank after it. That is done only while a value on the screen is over 4 s older than its rule's last check,
 which takes a storm of over 200 keys that are on floors. A calm fleet, a small storm and a storm that nobody looks at cost no message. All viewers share one question, and one budget that is not on-call's own. A list that is searched is left with its ages.
+
+With 1,000 customers that had failed at eight sites for over a minute, on real processes, once:
+
+| | The oldest value on the screen | Messages for each site and second |
+|---|--:|--:|
+| Nobody looks | 39 s, had there been a screen | 1.2 to 1.3 |
+| One browser on the rule's page | 5 s | 1.4 to 1.6 |
+| The same, as the storm ebbs from 0.83 to 0.13 | 5 s | 1.6 to 1.8 |
+
+**It does ask every site of the rule**, also one that has none of those customers, since the leader cannot know that without asking. It was not run at 800 sites, where the budget allows 1,000 answers a second.
+
+## A second tester
+
+Someone who had not written the dashboard tried each item in Chromium, behind Alertmanager 0.25, with the opposite input too.
+
+| Item | Tried | Found |
+|---|---|---|
+| 1 | 110 sites, five dead bystanders, seven that fail and two of those dead | The customer's page named the two. **While the others still failed, the first screen and the rule's page named the five, and "2 more".** Mended. With no failure, none is called failing |
+| 2 | The worse of two sites dead, and the other healed. Then a healthy site dead instead | Right both ways, and the page and `sites maintenance` both warn |
+| 3 | 16 failing sites | Right: "6 more sites moved it less" |
+| 4 | See above | Mended. **A customer that had just recovered also kept its failing value for up to 12 s**, beside NOT FIRING. Its last change now supplies the value |
+| 5 | 10, 19 and 20 failed records, and 10 good ones | Right |
+| 6 | Silences by team and by a regular expression. Alertmanager down, and back | Right. A rule's own list of groups does not mark those that are silenced |
+| 7 | A failover, an unrelated edit, and an edit of the rule's words | Right: 115, 120, 123 and 127 points |
+| 8 | 15 texts in the search box, and six in the incidents' | **Enter on `acme` did nothing while `ACME Corp` also matched.** Mended. `rule=NAME` finds no incident, where the name alone does |
+| 9 | Each view, for the method's words | **The cost of a trial spoke of sums and keys.** Mended |
+| 10 | A quantile, a burn rate and a z-score, with all sites alike and with one that fails | None blamed an innocent site. **The z-score said "everywhere" when one site had all of the failure.** See below |
+| 11 | A comparison with last week on a new fleet | UNCERTAIN. **A busy customer was said to have 0 records**, which were last week's, and the advice did not mention `offset`. Both mended |
+| 12 | Two lone customers, and then one site that failed for 1,000 | Five incidents in PagerDuty, of which the storm's named the site, and five messages in Slack after 45 s |
+| Queries | Twelve questions and trials, five of them with mistakes | **A trial's verdict on "this limit" stayed under an edited form.** Mended. Curly quotes get a message about arithmetic |
+
+**The z-score.** Of 79 recent requests at one site 30 took 2 s, and all others took 10 to 16 ms. Allowing for chance handed the other sites a part of that site's slow time and none of its squares, so their own z-score was the larger.
+The draws above had missed it, since their baseline is noisy. A number's sums are now all moved by the same part. That mended 10 slow requests and not 30: the site's extra records counted as chance, and took their slow time to the others. So each side is now evened by itself.
+
+**Tests that failed by chance.** Three did on a busy machine. The causes of the first two are by reading.
+
+| Cause | Cure |
+|---|---|
+| One late answer took a group's explanation off its page | It stays, since it says when it is from |
+| One late answer hid a list for a moment, and the test pressed another list's button | The test names its list. The list also keeps its length through a failover |
+| A test that posts once saw INPUT MISSING after 30 s | Those fleets wait an hour for input |

@@ -86,7 +86,7 @@ which cannot say how fast their machine is, now set one summary aside and demand
 
 ## Why it is still over 7,500 lines
 
-It has 7,746, and the fall from 7,922 is only that blame has moved to `protocol`. Every file was then read for a mechanism that could go. None of these was removed, since each keeps a promise of b222729a's manual, and has a test.
+It had 7,746, and the fall from 7,922 is only that blame has moved to `protocol`. Every file was then read for a mechanism that could go. None of these was removed, since each keeps a promise of b222729a's manual, and has a test.
 
 | Mechanism | Lines, about | Without it |
 |---|--:|---|
@@ -99,3 +99,9 @@ It has 7,746, and the fall from 7,922 is only that blame has moved to `protocol`
 | Ranking a large storm on another thread | 30 | Its words name the worst of its first 2,000 groups |
 
 Letting no page leave ahead of its note [was tried](bugs/relabelled-page-stays-open-at-a-webhook.md), and would save about 15.
+
+Four mended bugs then added about a hundred lines, after the parser of time zones had given way to a library and the duplicates in tickets and posts were joined. **It now has 7,847.** A search for repeated runs of four lines finds no more logic that is written twice.
+
+**Under 7,500 was built, and lost.** 39384a79 has no paced storms and no leader that gives way, and 7,483 lines. Four tests of storms fail with it, and so do the four tests of giving way that ended within 200 s.
+With it a leader that cannot reach its receivers pages nobody for as long as it leads, and the README's own example rule notifies at each second of a storm. It was taken back.
+Moving the words of a page to `store` would also meet the number, and would remove nothing.

@@ -39,3 +39,6 @@ That is too much for an hour of needless doubt after a rare edit, so the spare t
 A start that falls between two old steps is exact, but that is one step in six, and the rule would turn SAFE for 10 s in each minute. An old step without records is already no reason for doubt, unless it lies between two that have some.
 
 **What is left to try.** The old step bounds what is missing. A site could report that bound for each key, and the rule would then be in doubt only when the missing part could decide it. That needs new bytes on the wire, and a change to the kernel.
+
+**Keeping finer steps for keys was tried**, by giving a day's rule two more rules over the same sums, with windows of 5 hours and 50 minutes. After a simulated day of 50 keys that have records in every step, the checkpoint had 255 kB in place of 179.
+That is 42% more, where four times had been feared, though memory was not measured. The edit to an hour still said `short_log`, so keeping the steps is not enough: the handover would also have to make use of them. That was not built.

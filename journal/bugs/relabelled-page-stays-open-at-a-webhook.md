@@ -22,5 +22,6 @@ Putting the rules' templates in the note was weighed. In `cells` that is some 10
 Five of those were this, and the sixth was [another bug](webhooks-summary-resolves-alertmanagers.md).
 
 **What is left.** If the edit was of a row that the labels read, Alertmanager still gets the page again, and the first copy is swept.
+Of 900 further seeds of that harsher test, 731 paged again at Alertmanager. No note was saved in it for 30 s, through a restore and seven terms, and it was not traced.
 
 **Tests.** `a_page_that_is_relabelled_just_before_every_coordinator_dies_leaves_no_copy_open_at_a_webhook`, `a_page_keeps_the_labels_of_its_own_rules_through_edits_that_no_note_has_seen` and `a_page_whose_labels_read_its_row_leaves_for_a_webhook_only_once_a_note_has_those`.

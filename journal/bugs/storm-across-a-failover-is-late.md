@@ -93,3 +93,6 @@ To tell them apart, an incident would need the tick at which its key crossed, an
 **The pager's share, on real processes.** 300,000 keys fired at two sites, and most of their pages still waited for a webhook that took 5 ms over each. The leader was killed three times, and six keys crossed in the 4 s after each kill.
 All 18 reached that webhook within 0.15 s of their changes, and a stand-in for Alertmanager that took 0.3 s over a request within 0.45 s. But the new leader made those changes only 9.9 s after the kill, since no stream went on from its mirror.
 That was one run of a test build on four busy cores.
+
+The same run at `583bcced`, on three busy cores, had the first key of each kill decided after 5.1, 5.7 and 4.7 s. **That still misses the 3 s, on the leader's side.** From its change, each of the 18 took at most 0.31 s to the webhook and 0.54 s to the stand-in, of which 0.3 s are its own.
+With no kill, six keys took 0.8 to 2.0 s from their records to both.
