@@ -94,5 +94,5 @@ To tell them apart, an incident would need the tick at which its key crossed, an
 All 18 reached that webhook within 0.15 s of their changes, and a stand-in for Alertmanager that took 0.3 s over a request within 0.45 s. But the new leader made those changes only 9.9 s after the kill, since no stream went on from its mirror.
 That was one run of a test build on four busy cores.
 
-The same run at `583bcced`, on three busy cores, had the first key of each kill decided after 5.1, 5.7 and 4.7 s. **That still misses the 3 s, on the leader's side.** From its change, each of the 18 took at most 0.31 s to the webhook and 0.54 s to the stand-in, of which 0.3 s are its own.
-With no kill, six keys took 0.8 to 2.0 s from their records to both.
+The same run, on three busy cores, had the first key of each kill decided after 4.7 to 5.7 s at `583bcced`, and after 3.9 to 4.3 s at `209cc6ee`. **That still misses the 3 s, on the leader's side.** From its change, each key took at most 0.31 s to the webhook and 0.54 s to the stand-in, of which 0.3 s are its own.
+With no kill, keys took 0.5 to 2.0 s from their records to both.
