@@ -6,8 +6,9 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
 use safezone_protocol::LogId;
@@ -15,15 +16,16 @@ use safezone_rules::RuleSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::files;
 use crate::keys::PackedKeys;
 use crate::log::{Place, RECORD_TICKS};
-use crate::window::{Format2Window, Format3Window, SavedWindow, Window};
+use crate::window::{Format2Window, Format3Window, SavedTotals, SavedWindow, Window};
+use crate::{files, threads};
 
 pub const FILE: &str = "checkpoint";
 /// A mark and the format's version. Change the version with any type that [`Body`] holds, unless the
 /// change only appends a field that the file may lack.
-const MAGIC: &[u8] = b"\xf5SZC\x04";
+const MAGIC: &[u8] = b"\xf5SZC\x05";
+const FORMAT_4_MAGIC: &[u8] = b"\xf5SZC\x04";
 const FORMAT_3_MAGIC: &[u8] = b"\xf5SZC\x03";
 const FORMAT_2_MAGIC: &[u8] = b"\xf5SZC\x02";
 /// The file is synced as it grows, so that the log's next fsync never queues behind all of it.
@@ -91,20 +93,24 @@ impl Checkpoint {
 
     /// The checkpoint in a data directory and its size, if there is one. `known` rules are not compiled again.
     pub fn read(data: &Path, known: &Arc<RuleSet>) -> anyhow::Result<Option<(Self, u64)>> {
-        let Some(bytes) = files::read_if_present(&data.join(FILE))? else { return Ok(None) };
+        let bytes = match File::open(data.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => read_side_by_side(&file?)?,
+        };
         Ok(Some((Self::decode(&bytes, known)?, bytes.len() as u64)))
     }
 
-    /// Writes the magic, the body in postcard's encoding, and a CRC-32 of both.
+    /// Writes the magic, the keyed rules' totals and the body in postcard's encoding, and a CRC-32 of all that.
     pub fn encode(self, out: impl Write) -> io::Result<()> {
         let Self { window, keys, segments } = self;
-        let body = Body { log: window.log(), segments, keys, window: window.save() };
+        let mut body = Body { log: window.log(), segments, keys, window: window.save() };
+        let totals = Vec::from_iter(body.window.totals().map(std::mem::take));
         let mut out = BufWriter::with_capacity(
             1 << 16,
             Checksummed { out, crc: crc32fast::Hasher::new(), error: None },
         );
         out.write_all(MAGIC)?;
-        let encoded = postcard::to_io(&body, &mut out).map(drop);
+        let encoded = postcard::to_io(&(totals, &body), &mut out).map(drop);
         // Postcard does not pass on why a write failed.
         encoded.map_err(|error| out.get_mut().error.take().unwrap_or_else(|| io::Error::other(error)))?;
         let Checksummed { mut out, crc, .. } = out.into_inner()?;
@@ -120,8 +126,16 @@ impl Checkpoint {
         if let Some(body) = content.strip_prefix(FORMAT_3_MAGIC) {
             return Self::decode_body(body, known, |window: Format3Window| Some(window.into()));
         }
-        let body = content.strip_prefix(MAGIC).context("another release wrote it in another format")?;
-        Self::decode_body(body, known, Some)
+        if let Some(body) = content.strip_prefix(FORMAT_4_MAGIC) {
+            return Self::decode_body(body, known, Some);
+        }
+        let rest = content.strip_prefix(MAGIC).context("another release wrote it in another format")?;
+        let (totals, body): (Vec<SavedTotals>, _) =
+            postcard::take_from_bytes(rest).context("it is malformed")?;
+        Self::decode_body(body, known, |mut window: SavedWindow| {
+            window.totals().zip(totals).for_each(|(place, totals)| *place = totals);
+            Some(window)
+        })
     }
 
     fn decode_body<Saved: DeserializeOwned>(
@@ -134,6 +148,23 @@ impl Checkpoint {
         let window = window.context("this release keeps other sums for its rules")?;
         Ok(Self { window, keys, segments })
     }
+}
+
+/// Most of the time for a file that is cached goes on faulting in the memory for it.
+fn read_side_by_side(file: &File) -> io::Result<Vec<u8>> {
+    const PIECE_BYTES: usize = 4 << 20;
+    let length = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
+    let (mut bytes, failure) = (vec![0; length], OnceLock::new());
+    threads::share_out(
+        threads::for_bytes(length),
+        bytes.chunks_mut(PIECE_BYTES).enumerate(),
+        |(nth, piece)| {
+            if let Err(error) = file.read_exact_at(piece, (nth * PIECE_BYTES) as u64) {
+                let _ = failure.set(error);
+            }
+        },
+    );
+    failure.into_inner().map_or(Ok(bytes), Err)
 }
 
 struct Checksummed<W> {

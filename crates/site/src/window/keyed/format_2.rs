@@ -122,6 +122,7 @@ impl Table {
             Some(SavedQueue {
                 panes: panes.into_iter().map(pane).collect::<Option<_>>()?,
                 blurred: blurred.next().flatten(),
+                totals: Default::default(),
             })
         };
         let queues = queues.into_iter().zip(today.layout()).map(queue).collect::<Option<_>>()?;

@@ -1,20 +1,17 @@
 //! The tables as a checkpoint holds them.
 
 use std::collections::BTreeMap;
-use std::thread;
 
 use safezone_protocol::{Dictionary, Tick};
 use safezone_rules::{GroupKey, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::handover::{LazyPast, Past};
-use super::table::{SavedDictionary, SavedTable, Table};
-use super::{Arrivals, Entry, Tables};
+use super::table::{ComingDictionary, SavedDictionary, SavedTable, Table};
+use super::{Arrivals, Entry, SavedTotals, Tables};
+use crate::threads;
 use crate::window::UnseenGaps;
 use crate::window::saved_parts::MAX_COUNT;
-
-/// With so many keys, each table is restored on a thread of its own.
-const MANY_KEYS: usize = 20_000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::window) struct SavedTables {
@@ -37,6 +34,15 @@ pub(super) struct SavedEntry {
     pub(super) turned_away_through: Option<Tick>,
     pub(super) sought: BTreeMap<GroupKey, Tick>,
     pub(super) arrivals: Arrivals,
+}
+
+impl SavedTables {
+    pub fn totals(&mut self) -> impl Iterator<Item = &mut SavedTotals> {
+        let entries = self.entries.iter_mut();
+        let tables =
+            entries.flat_map(|it| [&mut it.table].into_iter().chain(it.past.as_mut().map(|(past, _)| past)));
+        tables.flat_map(|table| &mut table.queues).map(|queue| &mut queue.totals)
+    }
 }
 
 impl Tables {
@@ -66,22 +72,27 @@ impl Tables {
     /// `None` unless what was saved at `tick` fits these rules, which have run since `from`.
     pub fn restore(saved: SavedTables, rules: &RuleSet, from: Tick, tick: Tick) -> Option<Self> {
         let mut tables = Self { entries: Vec::new(), ..Self::apart(rules) };
-        let dictionaries = saved.dictionaries.into_iter().map(|saved| saved.restore());
-        let dictionaries: Vec<Dictionary> = dictionaries.collect::<Option<_>>()?;
         let mut users = Vec::from_iter(saved.entries.iter().flat_map(|entry| entry.users.iter().copied()));
         users.sort_unstable();
         users.into_iter().eq(0..tables.rules.len()).then_some(())?;
-        let is_large = dictionaries.iter().any(|dictionary| dictionary.keys() >= MANY_KEYS);
-        let restore = |saved| tables.restore_entry(saved, &dictionaries, from, tick);
-        let entries: Option<Vec<_>> = match is_large {
-            true => thread::scope(|scope| {
-                let threads =
-                    Vec::from_iter(saved.entries.into_iter().map(|saved| scope.spawn(|| restore(saved))));
-                threads.into_iter().map(|it| it.join().expect("restoring a table does not panic")).collect()
-            }),
-            false => saved.entries.into_iter().map(restore).collect(),
-        };
-        entries?.into_iter().for_each(|(entry, users)| tables.add_entry(entry, &users));
+        let threads = threads::for_bytes(saved.dictionaries.iter().map(SavedDictionary::bytes).sum());
+        let dictionaries = vec![ComingDictionary::new(); saved.dictionaries.len()];
+        let mut entries = Vec::from_iter(saved.entries.iter().map(|_| None));
+        threads::join(
+            threads,
+            || {
+                let all = saved.dictionaries.into_iter().zip(&dictionaries);
+                threads::share_out(threads, all, |(saved, coming)| _ = coming.set(saved.restore()));
+            },
+            || {
+                threads::share_out(threads, saved.entries.into_iter().zip(&mut entries), |(saved, entry)| {
+                    *entry = tables.restore_entry(saved, &dictionaries, from, tick);
+                });
+            },
+        );
+        for entry in entries {
+            entry.map(|(entry, users)| tables.add_entry(entry, &users))?;
+        }
         Some(tables.joined())
     }
 
@@ -89,7 +100,7 @@ impl Tables {
     fn restore_entry(
         &self,
         saved: SavedEntry,
-        dictionaries: &[Dictionary],
+        dictionaries: &[ComingDictionary],
         from: Tick,
         tick: Tick,
     ) -> Option<(Entry, Vec<usize>)> {

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use safezone_protocol::Caveat;
+use safezone_protocol::{Caveat, Tick};
 use safezone_rules::GroupKey;
 
 use super::{MEAN_OF_X, MINUTE_MS, Site};
@@ -230,4 +230,38 @@ fn a_checkpoint_follows_an_edit_and_its_fill_within_seconds() {
     (0..12).for_each(|_| site.seal_after(1000));
     site.restart();
     assert_eq!(site.try_seal().unwrap().caveats(), []);
+}
+
+#[test]
+fn a_checkpoint_from_before_totals_were_saved_opens_whole() {
+    let rules = safezone_rules::RuleSet::parse(AN_HOUR).unwrap().into();
+    let found = crate::checkpoint::Checkpoint::decode(include_bytes!("format-4.checkpoint"), &rules);
+    let mut window = found.unwrap().window;
+    let sealed = window.seal(Tick((window.tick().0 + 1).next_multiple_of(600)), |_, _| true);
+    let of = |who| sealed.groups[0].1.get(&GroupKey::new([who])).unwrap().to_vec();
+    assert_eq!((&sealed.sums[..], of("a"), of("b")), (&[3, 14][..], vec![1, 3], vec![2, 11]));
+}
+
+/// Its panes, its segments and its checkpoint are each large enough to be shared among threads.
+#[test]
+fn a_restart_with_many_keys_gives_every_key_its_sums_until_they_have_left() {
+    const KEYS: u64 = 40_000;
+    let config = "window = '4s'\n[fields]\nx = { type = 'number' }\nwho = { type = 'string' }\n[[rule]]\nname = 'r'\n\
+                  value = 'mean(x) - (mean(x) offset 2s)'\nby = ['who']\nabove = 1\n";
+    let mut sites = [config; 2].map(Site::new);
+    for step in 0..24 {
+        let record = |key| format!("{{\"who\": \"{key}\", \"x\": {}}}\n", key * 1_000 + step);
+        let records = String::from_iter((0..KEYS).filter(|key| step < 8 && key % 8 != step).map(record));
+        let groups = sites.each_mut().map(|site| {
+            site.take(&records);
+            let groups = site.seal_groups().groups;
+            BTreeMap::from_iter(groups[0].1.iter().map(|(_, key, sums)| (key.to_key(), sums.to_vec())))
+        });
+        assert!(groups[0] == groups[1] && (step != 7 || groups[0].len() as u64 == KEYS), "at step {step}");
+        match step {
+            5 => sites[1].save_checkpoint(),
+            2 | 12 => sites[1].restart_with(config),
+            _ => {}
+        }
+    }
 }

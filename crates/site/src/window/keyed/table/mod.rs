@@ -16,7 +16,7 @@ use safezone_rules::{GroupKey, KeyRef};
 use serde::{Deserialize, Serialize};
 
 use self::reserve::Reserve;
-pub(super) use self::saved::{SavedDictionary, SavedSlots, SavedTable};
+pub(super) use self::saved::{ComingDictionary, SavedDictionary, SavedSlots, SavedTable};
 pub(super) use self::stays::Stay;
 use self::stays::Stays;
 use super::Shape;

@@ -1,6 +1,6 @@
 //! A table as a checkpoint holds it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use safezone_protocol::{Dictionary, Tick};
@@ -8,12 +8,11 @@ use safezone_rules::KeyRef;
 use serde::{Deserialize, Serialize};
 
 use super::{Dropped, Stay, Table};
-use crate::varint;
-use crate::window::keyed::queue::{Queue, SavedQueue};
+use crate::window::keyed::queue::SavedQueue;
 use crate::window::keyed::turned_away::TurnedAway;
 use crate::window::keyed::waiting_room::WaitingRoom;
+use crate::{threads, varint};
 
-/// The totals are left out, and added up again from the panes.
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::window::keyed) struct SavedTable {
     /// Which of the checkpoint's dictionaries has its keys.
@@ -30,6 +29,9 @@ pub(in crate::window::keyed) struct SavedTable {
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::window::keyed) struct SavedDictionary(Bytes);
 
+/// One that is being restored. It will be `None` if it is malformed.
+pub(in crate::window::keyed) type ComingDictionary = OnceLock<Option<Dictionary>>;
+
 /// For each slot that has a key: the slot, the key's id, both ends of its stay and its arrival. Each is given as the
 /// difference from that of the slot before.
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,6 +45,10 @@ impl SavedDictionary {
             bytes.extend_from_slice(key.unwrap_or_default());
         }
         Self(bytes.into())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
     }
 
     /// `None` if it is malformed.
@@ -69,6 +75,24 @@ impl SavedSlots {
         }
         Self(bytes.into())
     }
+
+    /// Visits what [`Self::of`] took, in order. `None` if that is malformed, or if a visit gives that.
+    fn visit(&self, mut visit: impl FnMut(usize, usize, Stay, Tick) -> Option<()>) -> Option<()> {
+        /// More than any rule's `max_groups` with its reserve. A table may have had those bounds before an edit.
+        const MAX_SLOTS: usize = 1 << 25;
+        let (mut bytes, mut numbers, mut end) = (&self.0[..], [0_u64; 5], 0);
+        while !bytes.is_empty() {
+            for number in &mut numbers {
+                *number = varint::take_signed(&mut bytes)?.checked_add((*number).into())?.try_into().ok()?;
+            }
+            let [slot, id, from, until, arrival] = numbers;
+            let slot = usize::try_from(slot).ok().filter(|slot| (end..MAX_SLOTS).contains(slot))?;
+            let stay = Stay { from: Tick(from), until: Tick(until) };
+            visit(slot, u32::try_from(id).ok()? as usize, stay, Tick(arrival))?;
+            end = slot + 1;
+        }
+        Some(())
+    }
 }
 
 impl Table {
@@ -81,7 +105,7 @@ impl Table {
         SavedTable {
             dictionary,
             slots: SavedSlots::of((0..self.stays.end()).filter_map(slot)),
-            queues: self.queues.iter().map(Queue::save).collect(),
+            queues: self.queues.iter().map(|queue| queue.save(self.stays.end())).collect(),
             dropped: self.dropped,
             turned_away: self.turned_away.clone(),
             waiting: Arc::clone(&self.waiting),
@@ -89,10 +113,25 @@ impl Table {
         }
     }
 
-    /// Fills an empty table. `None` if what was saved at `tick` does not fit it.
-    pub fn restore(&mut self, saved: SavedTable, dictionaries: &[Dictionary], tick: Tick) -> Option<()> {
-        self.keys.set_dictionary(dictionaries.get(saved.dictionary)?);
-        self.restore_slots(&saved.slots.0)?;
+    /// Fills an empty table. `None` if what was saved at `tick` does not fit it. The dictionaries may still be on their way.
+    pub fn restore(
+        &mut self,
+        saved: SavedTable,
+        dictionaries: &[ComingDictionary],
+        tick: Tick,
+    ) -> Option<()> {
+        let (Self { keys, stays, .. }, slots) = (&mut *self, &saved.slots);
+        let (has_keys, has_stays) = threads::join(
+            threads::for_bytes(slots.0.len()),
+            || slots.visit(|slot, id, _, _| keys.slot_of_id(id).is_none().then(|| keys.put_id(slot, id))),
+            || {
+                slots.visit(|slot, _, stay, arrival| {
+                    stays.begin(slot, stay, arrival);
+                    Some(())
+                })
+            },
+        );
+        has_keys.and(has_stays)?;
         self.busy = saved.busy;
         self.list_free_slots();
         self.dropped = saved.dropped;
@@ -100,25 +139,10 @@ impl Table {
         (saved.queues.len() == self.queues.len() && saved.waiting.fits(tick)).then_some(())?;
         self.waiting = saved.waiting;
         let mut queues = self.queues.iter_mut().zip(saved.queues);
-        queues.try_for_each(|(queue, saved)| queue.restore(saved, tick, self.stays.untils()))
-    }
-
-    fn restore_slots(&mut self, mut bytes: &[u8]) -> Option<()> {
-        /// More than any rule's `max_groups` with its reserve. A table may have had those bounds before an edit.
-        const MAX_SLOTS: usize = 1 << 25;
-        let mut numbers = [0_u64; 5];
-        while !bytes.is_empty() {
-            for number in &mut numbers {
-                *number = varint::take_signed(&mut bytes)?.checked_add((*number).into())?.try_into().ok()?;
-            }
-            let [slot, id, from, until, arrival] = numbers;
-            let (slot, id) = (usize::try_from(slot).ok()?, usize::try_from(id).ok()?);
-            let is_new_key = self.dictionary().key(id).is_some() && self.keys.slot_of_id(id).is_none();
-            (is_new_key && (self.stays.end()..MAX_SLOTS).contains(&slot)).then_some(())?;
-            self.keys.put_id(slot, id);
-            self.stays.begin(slot, Stay { from: Tick(from), until: Tick(until) }, Tick(arrival));
-        }
-        Some(())
+        queues.try_for_each(|(queue, saved)| queue.restore(saved, tick, self.stays.untils()))?;
+        self.keys.set_dictionary(dictionaries.get(saved.dictionary)?.wait().as_ref()?);
+        let mut ids = (0..self.stays.end()).filter_map(|slot| self.keys.id(slot));
+        ids.all(|id| self.dictionary().key(id).is_some()).then_some(())
     }
 
     /// The length of each queue's panes, and how many sums it has.

@@ -1,13 +1,18 @@
 //! The panes of those sums of a table that share a window and an offset.
 
+mod saved;
+
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::{Bytes, BytesMut};
-use safezone_protocol::{Integers, PagedIntegers, Tick};
+use safezone_protocol::{PagedIntegers, Tick};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::saved::SavedQueue;
+pub(crate) use self::saved::SavedTotals;
 use super::open_sums::OpenSums;
+use crate::threads;
 use crate::window::lookback::{Edges, round_up};
 use crate::window::{Extent, Lookback, cells};
 
@@ -57,13 +62,6 @@ pub(super) struct KeyedPane {
     pub first_batch: u64,
     /// A sum's place in the queue, and its [`cells`] by slot. A sum that is zero for all is left out, and one may come twice.
     pub sums: Vec<(usize, Bytes)>,
-}
-
-/// A queue as a checkpoint holds it.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct SavedQueue {
-    pub panes: Vec<KeyedPane>,
-    pub blurred: Option<RangeInclusive<Tick>>,
 }
 
 impl Queue {
@@ -204,19 +202,23 @@ impl Queue {
             self.close();
         }
         let (edges, Self { panes, entered, columns, .. }) = (Edges::of(self.lookback, tick), self);
-        for column in columns.iter_mut().filter(|column| !column.counted_early.is_empty()) {
-            std::mem::take(&mut column.counted_early).iter().for_each(|cells| column.take_out(cells));
-        }
+        let mut leaving = Vec::new();
         while let Some(pane) = panes.pop_front_if(|pane| edges.has_left(pane.until)) {
-            if *entered > 0 {
-                pane.sums.iter().for_each(|(place, cells)| columns[*place].take_out(cells));
-                *entered -= 1;
-            }
+            leaving.extend((*entered > 0).then_some(pane));
+            *entered = entered.saturating_sub(1);
         }
-        while let Some(pane) = panes.get(*entered).filter(|pane| edges.has_entered(pane.until)) {
-            pane.sums.iter().for_each(|(place, cells)| columns[*place].add(cells));
-            *entered += 1;
+        let count = panes.range(*entered..).take_while(|pane| edges.has_entered(pane.until)).count();
+        let entering = panes.range(*entered..*entered + count);
+        *entered += count;
+        let bytes = leaving.iter().chain(entering.clone()).map(KeyedPane::bytes).sum();
+        if bytes == 0 && columns.iter().all(|column| column.counted_early.is_empty()) {
+            return;
         }
+        threads::share_out(threads::for_bytes(bytes), columns.iter_mut().enumerate(), |(place, column)| {
+            std::mem::take(&mut column.counted_early).iter().for_each(|cells| column.take_out(cells));
+            leaving.iter().flat_map(|pane| pane.cells_of(place)).for_each(|cells| column.take_out(cells));
+            entering.clone().flat_map(|pane| pane.cells_of(place)).for_each(|cells| column.add(cells));
+        });
     }
 
     /// Brings the totals up to date with the pane that is still growing, which counts unless there is an offset.
@@ -283,52 +285,18 @@ impl Queue {
         self.panes.iter().cloned().chain(self.open_until.map(open))
     }
 
-    pub fn save(&self) -> SavedQueue {
-        SavedQueue { panes: self.panes().collect(), blurred: self.blurred.clone() }
-    }
-
-    /// Takes back what was saved at `tick`, unless it is out of order, malformed, or has sums of a slot
-    /// that is not `kept_until` they leave.
-    pub fn restore(
-        &mut self,
-        SavedQueue { panes, blurred }: SavedQueue,
-        tick: Tick,
-        kept_until: &[Tick],
-    ) -> Option<()> {
-        let mut fits = panes.is_sorted_by_key(|pane| pane.until);
-        let (edges, mut totals) =
-            (Edges::of(self.lookback, tick - 1), vec![Integers::default(); self.width()]);
-        for pane in &panes {
-            (pane.until <= round_up(tick, self.step_ticks)).then_some(())?;
-            let (expiry, has_entered) = (self.expiry(pane.until), edges.has_entered(pane.until));
-            self.entered += usize::from(has_entered);
-            for (place, packed) in &pane.sums {
-                let totals = totals.get_mut(*place)?;
-                cells::visit(packed, |slot, value| {
-                    match kept_until.get(slot).is_some_and(|kept| expiry <= *kept) {
-                        true if has_entered => totals.add(slot, value),
-                        is_kept => fits &= is_kept,
-                    }
-                })?;
-            }
-        }
-        for (column, totals) in self.columns.iter_mut().zip(totals) {
-            column.totals.add_all(
-                (0..kept_until.len()).map(|slot| (slot, totals.get(slot))).filter(|(_, sum)| *sum != 0),
-            );
-        }
-        fits.then(|| (self.panes, self.blurred) = (panes.into(), blurred))
-    }
-
     fn close(&mut self) {
-        let whole = |column: &mut Column| {
+        let Some(until) = self.open_until.take() else { return };
+        let mut sums = vec![Bytes::new(); self.width()];
+        // The growing pane is likely to be as large as the one before.
+        let threads = threads::for_bytes(self.panes.back().map_or(0, KeyedPane::bytes));
+        threads::share_out(threads, self.columns.iter_mut().zip(&mut sums), |(column, whole)| {
             let counted = column.counted.take();
             column.uncounted.add_cells(&counted);
             column.counted_early.extend((!counted.is_empty()).then_some(counted));
-            column.uncounted.take()
-        };
-        let Some(until) = self.open_until.take() else { return };
-        let mut pane = KeyedPane::of(until, self.open_batch, self.columns.iter_mut().map(whole));
+            *whole = column.uncounted.take();
+        });
+        let mut pane = KeyedPane::of(until, self.open_batch, sums.into_iter());
         // One burst must not set the size of a slab.
         let usual = pane.bytes().min(self.panes.front().map_or(0, KeyedPane::bytes));
         let slab_bytes = (usual * self.panes.len() / SLABS).next_power_of_two();
@@ -346,6 +314,10 @@ impl Queue {
 impl KeyedPane {
     fn bytes(&self) -> usize {
         self.sums.iter().map(|(_, cells)| cells.len()).sum()
+    }
+
+    fn cells_of(&self, place: usize) -> impl Iterator<Item = &Bytes> {
+        self.sums.iter().filter(move |(its, _)| *its == place).map(|(_, cells)| cells)
     }
 
     /// Takes more cells of a sum. Parts of about one size are joined, so that a pane that grows long after it has closed has
