@@ -4,6 +4,7 @@
 import argparse
 import contextlib
 import json
+import os
 import random
 import shutil
 import signal
@@ -22,13 +23,14 @@ from network import Network
 from power import Disk
 
 SITES, SENDERS_EACH = 3, 3
-SINGLE = ["kill", "stop", "pause", "partner", "coordinators", "isolate", "power", "old", "empty"]
+SINGLE = ["kill", "stop", "pause", "partner", "coordinators", "isolate", "power", "old", "empty", "damage", "full"]
 SEVERAL = ["both-killed", "both-lose-power", "with-leader", "no-coordinators", "one-then-other", "flapping"]
+SEVERAL += ["old-alone", "both-damaged", "restore"]
 
 
 class Pair:
     def __init__(self, scene: "Scene", name: str) -> None:
-        self.scene, self.name = scene, name
+        self.scene, self.name, self.has_full_disk = scene, name, False
         self.members = [node for node in scene.cluster.sites if node.name == name]
 
     def listed(self) -> list[dict[str, Any]]:
@@ -56,7 +58,7 @@ class Pair:
                 batch = Batch(self.name, key, len(records), failed, answer, time.time())
                 self.scene.record.batches.append(batch)
                 return batch
-            if code not in (0, 503):
+            if code not in (0, 503) and not (code == 507 and self.has_full_disk):
                 self.scene.record.oddities.append(f"{self.name} answered {code} to {key}: {answer}")
             time.sleep(0.02)
         raise TimeoutError(f"{self.name} never took {key}")
@@ -132,6 +134,40 @@ class Scene:
         if not is_empty:
             shutil.copytree(node.old_disk, node.data, dirs_exist_ok=True)
 
+    def damage(self, node: Node) -> None:
+        """Overwrites a few bytes of the largest segment."""
+        segment = max((node.data / "log").iterdir(), key=lambda it: it.stat().st_size)
+        with segment.open("r+b") as file:
+            file.seek(self.dice.randrange(segment.stat().st_size * 9 // 10))
+            file.write(self.dice.randbytes(16))
+
+    @contextlib.contextmanager
+    def full(self, node: Node) -> Iterator[None]:
+        pair, ballast = next(it for it in self.pairs if node in it.members), node.data / "ballast"
+        pair.has_full_disk = True
+        with ballast.open("wb", buffering=0) as file:
+            for size in (1 << 24, 1 << 20, 1 << 16, 1 << 12, 1 << 10):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(file.fileno(), ballast.stat().st_size, size)
+        yield
+        ballast.unlink()
+        pair.has_full_disk = False
+
+    def restore(self, node: Node) -> None:
+        """The store goes back to before a member was dropped and came back."""
+        pair, etcd = next(it for it in self.pairs if node in it.members), self.cluster.etcd
+        with self.down(etcd, Node.copy_disk):
+            pass
+        with self.down([node]):
+            web.wait_for(lambda: sum(it["in_sync"] for it in pair.listed()) == 1, 30)
+        web.wait_for(pair.is_whole, 30)
+        with self.down(self.cluster.coordinators), self.down(etcd, lambda it: it.replace_disk("old")):
+            pass
+        # No member may go on alone until the new store has heard from both.
+        self.await_status(RULES, "SAFE")
+        time.sleep(2)
+
     @contextlib.contextmanager
     def fault(self, name: str, node: Node, partner: Node) -> Iterator[None]:
         coordinators = self.cluster.coordinators
@@ -152,6 +188,13 @@ class Scene:
                 stack.enter_context(self.down([node], lambda it: self.disks[it].lose_power()))
             elif name in ("old", "empty"):
                 stack.enter_context(self.down([node], lambda it: self.replace_disk(it, name == "empty")))
+            elif name == "damage":
+                stack.enter_context(self.down([node], self.damage))
+            elif name == "full":
+                stack.enter_context(self.full(node))
+            elif name == "restore":
+                self.restore(node)
+                stack.enter_context(self.down([partner]))
             else:
                 self.several(name, node, partner)
             yield
@@ -165,6 +208,22 @@ class Scene:
         if name in ("both-killed", "both-lose-power"):
             with self.down([node, partner], id if name == "both-killed" else lambda it: self.disks[it].lose_power()):
                 wait(3)
+        elif name == "both-damaged":
+            with self.down([node, partner], self.damage):
+                wait(3)
+        elif name == "old-alone":
+            # The copy is newer than the site's last report, so the leader cannot tell that it is old.
+            node.signal(signal.SIGSTOP)
+            time.sleep(0.05)
+            node.copy_disk()
+            node.signal(signal.SIGCONT)
+            web.wait_for(next(it for it in self.pairs if node in it.members).is_whole, 30)
+            time.sleep(0.3)
+            with self.down([partner, node]):
+                self.replace_disk(node, False)
+                node.start()
+                time.sleep(3)
+                self.kill([node])
         elif name == "no-coordinators":
             with self.cut([node, partner], self.cluster.coordinators), self.down([node]):
                 wait(5)

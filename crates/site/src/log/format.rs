@@ -128,7 +128,7 @@ impl<'a> BatchGroup<'a> {
         });
     }
 
-    fn parse(payload: &'a [u8]) -> Option<Self> {
+    pub fn parse(payload: &'a [u8]) -> Option<Self> {
         let (&kind, mut bytes) =
             payload.split_first().filter(|(kind, _)| [GROUP, UNDATED_GROUP].contains(kind))?;
         let bytes = &mut bytes;

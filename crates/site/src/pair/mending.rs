@@ -12,18 +12,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::ensure;
+use bytes::Bytes;
 use safezone_protocol::LogId;
 use safezone_protocol::pair::SILENCE_MS;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::directory::HEAD_BYTES;
 use super::links::{Partner, PartnerChannel};
 use super::message::{Message, Patch};
 use super::standby_api::StandbyApi;
 use crate::lock;
-use crate::log::format::Contents;
+use crate::log::format::{BatchGroup, Contents};
 use crate::log::{Segment, frame};
 use crate::state::State;
 use crate::writer::{LOG_DIR, STATE_FILE};
@@ -140,37 +140,38 @@ pub fn holes(data: &Path, rest: impl Fn(Duration)) -> io::Result<Vec<Hole>> {
     Ok(kept.filter(|hole| !hole.is_empty() && !after.has_recorded(hole)).collect())
 }
 
-/// As much of the start of a hole in a copy of this log as one segment has intact.
+/// What is intact of a hole in a copy of this log, in the segment where that begins.
 pub fn patch(data: &Path, log: LogId, hole: &Hole) -> io::Result<Option<Patch>> {
     let (segments, mut bytes) = (Segment::list(&data.join(LOG_DIR))?, Vec::new());
     let is_same_log = State::read(&data.join(STATE_FILE))?.log == log;
     let index = segments.iter().rposition(|it| is_same_log && it.first.position <= *hole.start());
     let Some(index) = index else { return Ok(None) };
     segments[index].read(&mut bytes)?;
-    let mut rest = &bytes[..];
-    let mut ends =
-        Vec::from_iter(std::iter::from_fn(|| frame::take(&mut rest).map(|_| bytes.len() - rest.len())));
-    // The log's last group may never have been acknowledged, and the partner may have given its positions to other batches.
-    ends.pop_if(|end| index + 1 == segments.len() && *end == bytes.len());
-    let groups = Contents::parse(&bytes[..ends.last().copied().unwrap_or(0)]).groups;
-    let count = groups.partition_point(|group| group.first <= *hole.end());
-    let last = groups[..count].last().map(|group| group.span().last).filter(|last| last >= hole.start());
-    Ok(last.map(|last| Patch {
-        first: segments[index].first,
-        last,
-        bytes: bytes[..ends[count]].to_vec().into(),
-    }))
+    let (mut rest, mut frames, mut last) = (&bytes[..], Vec::new(), None);
+    while let Some(start) = frame::skip_to_intact(rest) {
+        rest = start;
+        let (offset, group) = (bytes.len() - start.len(), frame::take(&mut rest).and_then(BatchGroup::parse));
+        // The log's last group may never have been acknowledged, and the partner may have given its positions to other batches.
+        let is_last = rest.is_empty() && index + 1 == segments.len();
+        let group = group.filter(|group| hole.contains(&group.first) && !is_last);
+        if offset == 0 || group.is_some() {
+            frames.push((offset as u64, Bytes::copy_from_slice(&start[..start.len() - rest.len()])));
+        }
+        last = last.max(group.map(|group| group.span().last));
+    }
+    Ok(last.map(|last| Patch { first: segments[index].first, last, frames }))
 }
 
 /// Durably writes a patch, unless the segment of that name is another.
-pub fn apply(data: &Path, Patch { first, bytes, .. }: &Patch) -> anyhow::Result<()> {
+pub fn apply(data: &Path, Patch { first, frames, .. }: &Patch) -> anyhow::Result<()> {
     let (segment, mut own) = (Segment::new(&data.join(LOG_DIR), *first), Vec::new());
     let file = File::options().write(true).create(true).truncate(false).open(&segment.path)?;
-    Segment { bytes: bytes.len() as u64, ..segment.clone() }.read(&mut own)?;
-    if frame::take(&mut &own[..]).is_some() && own.get(..HEAD_BYTES) != bytes.get(..HEAD_BYTES) {
-        bail!("the partner's {} is no copy of this member's", segment.path.display());
+    if let Some((0, header)) = frames.first() {
+        Segment { bytes: header.len() as u64, ..segment.clone() }.read(&mut own)?;
+        let is_another = frame::take(&mut &own[..]).is_some() && own != *header;
+        ensure!(!is_another, "the partner's {} is no copy of this member's", segment.path.display());
     }
-    file.write_all_at(bytes, 0)?;
+    frames.iter().try_for_each(|(offset, frame)| file.write_all_at(frame, *offset))?;
     file.sync_all()?;
     Ok(segment.sync_directory()?)
 }

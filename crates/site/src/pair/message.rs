@@ -24,12 +24,12 @@ pub enum Message {
     Patch(Option<Patch>),
 }
 
-/// The start of a segment, from its header through a batch.
+/// Some frames of a segment, each with its offset, and the last batch in them. Its header comes too, if that is intact.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Patch {
     pub first: Place,
     pub last: u64,
-    pub bytes: Bytes,
+    pub frames: Vec<(u64, Bytes)>,
 }
 
 /// A copy of a segment. One is a prefix of another if they have the same name and head.

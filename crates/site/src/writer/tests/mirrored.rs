@@ -245,6 +245,23 @@ fn any_damage_in_the_active_log_spares_the_standbys_copy_and_is_mended_from_it()
 }
 
 #[test]
+fn each_copy_of_a_segment_is_mended_from_the_other_although_that_is_damaged_elsewhere() {
+    let (site, standby) = three_segments();
+    let (log, own) = (site.writer.state.get().log, site.segments().remove(1));
+    let (good, copy) =
+        (std::fs::read(&own).unwrap(), standby.dir.path().join(LOG_DIR).join(own.file_name().unwrap()));
+    let frames = Vec::from_iter(memchr::memmem::find_iter(&good, &good[..4]));
+    for (path, at) in [(&own, frames[3]), (&copy, frames[1])] {
+        std::fs::write(path, [&good[..at], &[0], &good[at + 1..]].concat()).unwrap();
+    }
+    for (to, from) in [(&site.dir, &standby.dir), (&standby.dir, &site.dir)] {
+        let hole = holes(to.path(), drop).unwrap().remove(0);
+        apply(to.path(), &patch(from.path(), log, &hole).unwrap().unwrap()).unwrap();
+    }
+    assert_eq!([own, copy].map(|path| std::fs::read(path).unwrap()), [good.clone(), good]);
+}
+
+#[test]
 fn a_damaged_checkpoint_does_not_replace_the_standbys() {
     let (site, mut standby) = three_segments();
     let [own, copy] = [&site.dir, &standby.dir].map(|dir| dir.path().join(crate::checkpoint::FILE));
