@@ -9,6 +9,9 @@ use crate::lock;
 /// More threads than this find no more to do at once.
 const MAX_THREADS: usize = 8;
 
+/// How many results of one thread may wait to be taken.
+const MAX_AHEAD: usize = 32;
+
 /// Work on fewer bytes than this does not pay for a thread.
 const MANY_BYTES: usize = 128 << 10;
 
@@ -48,7 +51,7 @@ pub(crate) fn work_ahead<Item: Sync, Scratch: Default, Done: Send, Error>(
     }
     thread::scope(|scope| {
         let start = |nth| {
-            let (done, results) = mpsc::channel();
+            let (done, results) = mpsc::sync_channel(MAX_AHEAD);
             scope.spawn(move || {
                 let mut scratch = Scratch::default();
                 items

@@ -98,9 +98,23 @@ impl Sequencer {
 
     /// Takes batches that were found in the log, in its order, with the sums of each for [`Self::rules`].
     pub fn replay(&mut self, tick: Tick, span: Span, panes: Vec<Pane>) {
+        self.replay_later(tick, span, panes);
+        self.finish_replaying();
+    }
+
+    /// The same, but the window gets them a few ticks at a time, which is faster. Call [`Self::finish_replaying`] next.
+    pub(crate) fn replay_later(&mut self, tick: Tick, span: Span, panes: Vec<Pane>) {
+        const TICKS_AT_ONCE: u64 = 8;
         self.add_durable(Stamped { tick, span, panes });
         (self.open, self.stamped, self.position) = (tick, Some(tick), span.last);
         self.unsealed = self.unsealed.max(tick - CATCH_UP_TICKS);
+        if self.durable.front().is_some_and(|(oldest, _)| *oldest + TICKS_AT_ONCE <= self.unsealed) {
+            self.finish_replaying();
+        }
+    }
+
+    /// Gives the window what has been replayed, but for the ticks that will be sealed again.
+    pub(crate) fn finish_replaying(&mut self) {
         self.feed_window(self.unsealed - 1);
     }
 
@@ -298,10 +312,15 @@ pub fn seal_aside<Guard: DerefMut>(
 }
 
 fn feed(window: &mut Window, entries: Vec<(Tick, Entry)>) {
-    for (tick, entry) in entries {
+    let mut run = Vec::new();
+    for (tick, entry) in &entries {
         match entry {
-            Entry::Batches(panes) => panes.iter().for_each(|(span, pane)| window.push_pane(tick, span, pane)),
-            Entry::Rules(rules) => window.install(rules, tick),
+            Entry::Batches(panes) => run.extend(panes.iter().map(|(span, pane)| (*tick, span, pane))),
+            Entry::Rules(rules) => {
+                window.push_panes(&std::mem::take(&mut run));
+                window.install(Arc::clone(rules), *tick);
+            }
         }
     }
+    window.push_panes(&run);
 }

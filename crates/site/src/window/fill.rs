@@ -85,7 +85,7 @@ impl Fill {
         assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
         let stamp = pane.stamp(tick);
         self.generation.push(stamp.dated, span, &pane.sums);
-        self.tables.push(stamp, span.first, &pane.keyed);
+        self.tables.push(stamp, span.first, &pane.keyed, Default::default());
     }
 
     pub(super) fn save(&self) -> (SavedFill, SavedReach) {

@@ -5,7 +5,7 @@ use safezone_protocol::Dictionary;
 
 use crate::threads::share_out;
 use crate::window::cells;
-use crate::window::rows::Block;
+use crate::window::rows::{Block, Rows};
 
 /// How much of the packed rows one part has, and how many parts are taken at a time, each by a thread of its own.
 /// They bound the memory that a flood takes.
@@ -47,18 +47,35 @@ impl<'a> Columns<'a> {
         dictionary: &mut Dictionary,
     ) -> Vec<Self> {
         let mut parts = Vec::from_iter(std::iter::from_fn(|| Self::next_part(blocks)).take(MAX_PARTS));
-        share_out(parts.len(), parts.iter_mut(), |part| {
+        Self::complete(&mut parts, MAX_PARTS, width, dictionary);
+        parts
+    }
+
+    /// Whether some rows make one part at most.
+    pub fn are_one_part(rows: &Rows) -> bool {
+        rows.bytes() <= PART_BYTES
+    }
+
+    /// One part for each of some rows of one grouping, which [are one part](Self::are_one_part) each.
+    pub fn of_each(all: &[&'a Rows], threads: usize, dictionary: &mut Dictionary) -> Vec<Self> {
+        let mut parts =
+            Vec::from_iter(all.iter().map(|rows| Self::next_part(&mut rows.blocks()).unwrap_or_default()));
+        Self::complete(&mut parts, threads, all.first().map_or(0, |rows| rows.grouping.width()), dictionary);
+        parts
+    }
+
+    fn complete(parts: &mut [Self], threads: usize, width: usize, dictionary: &mut Dictionary) {
+        share_out(threads, parts.iter_mut(), |part| {
             part.names.reserve_exact(part.blocks.iter().map(|block| block.rows).sum());
             part.blocks.iter().for_each(|block| part.names.extend(block.keys()));
             part.ids = dictionary.find_all(&part.names);
         });
-        for Self { names, ids, .. } in &mut parts {
+        for Self { names, ids, .. } in &mut *parts {
             for (id, name) in ids.iter_mut().zip(names).filter(|(id, _)| id.is_none()) {
                 *id = Some(narrow(dictionary.intern(name)));
             }
         }
-        share_out(parts.len(), parts.iter_mut(), |part| part.add_up(width));
-        parts
+        share_out(threads, parts.iter_mut(), |part| part.add_up(width));
     }
 
     fn next_part(blocks: &mut impl Iterator<Item = Block<'a>>) -> Option<Self> {

@@ -53,3 +53,32 @@ fn a_comparison_with_last_week_keeps_nothing_for_the_minutes_in_which_a_key_had_
     let for_each_record = (bytes(&window) - at_first) / (20 * MINUTES);
     assert!((1..16).contains(&for_each_record), "{for_each_record}");
 }
+
+/// Keys come, are turned away, leave and come back, so the dictionary is swept and its ids are dealt again.
+#[test]
+fn ticks_that_are_pushed_together_add_up_as_one_at_a_time() {
+    let by = ["", "where = 'x >= 10000'", "max_groups = 5000"].map(|more| format!("by = ['key']\n{more}"));
+    let rules = rules(&by.each_ref().map(|by| ("mean(x)", 10, by.as_str())));
+    let mut windows = [0, 1].map(|_| Window::new(Arc::clone(&rules), LogId(1)));
+    for round in 0..8_u32 {
+        let ticks = 20 * round + 1..=20 * round + 20;
+        let keys = |at: u32| {
+            (0..if at.is_multiple_of(7) { 0 } else { 1500 })
+                .map(move |key| i64::from((key + 700 * at) % 30_000))
+        };
+        let panes = Vec::from_iter(ticks.map(|at| (u64::from(at), pane_of(&rules, keys(at)))));
+        let all = Vec::from_iter(
+            panes.iter().map(|(at, pane)| (Tick(900 + at), Span { first: *at, last: *at }, pane)),
+        );
+        windows[0].push_panes(&all);
+        all.iter().for_each(|&(tick, span, pane)| windows[1].push_pane(tick, span, pane));
+        let [together, apart] = windows.each_mut().map(|window| {
+            let groups = window.seal(Tick(920 + 20 * u64::from(round)), |_, _| true).groups;
+            let rows = groups
+                .iter()
+                .flat_map(|(rule, it)| it.iter().map(|(_, key, sums)| (*rule, key.to_key(), sums.to_vec())));
+            Vec::from_iter(rows)
+        });
+        assert!(together.len() > 5000 && together == apart, "in round {round}");
+    }
+}

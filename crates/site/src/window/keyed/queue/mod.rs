@@ -156,7 +156,7 @@ impl Queue {
     pub fn open_at(&mut self, tick: Tick, position: u64) {
         let until = Some(round_up(tick, self.step_ticks));
         if self.open_until != until {
-            self.close();
+            self.close(1);
             (self.open_until, self.open_batch) = (until, position);
         }
         self.open_batch = self.open_batch.min(position);
@@ -196,10 +196,10 @@ impl Queue {
         }
     }
 
-    /// Slides the window so that it ends at `tick`, which takes no more input.
-    pub fn slide_to(&mut self, tick: Tick) {
+    /// Slides the window so that it ends at `tick`, which takes no more input. Up to so many threads share its sums.
+    pub fn slide_to(&mut self, tick: Tick, threads: usize) {
         if self.open_until.is_some_and(|until| until <= tick) {
-            self.close();
+            self.close(threads);
         }
         let (edges, Self { panes, entered, columns, .. }) = (Edges::of(self.lookback, tick), self);
         let mut leaving = Vec::new();
@@ -214,11 +214,15 @@ impl Queue {
         if bytes == 0 && columns.iter().all(|column| column.counted_early.is_empty()) {
             return;
         }
-        threads::share_out(threads::for_bytes(bytes), columns.iter_mut().enumerate(), |(place, column)| {
-            std::mem::take(&mut column.counted_early).iter().for_each(|cells| column.take_out(cells));
-            leaving.iter().flat_map(|pane| pane.cells_of(place)).for_each(|cells| column.take_out(cells));
-            entering.clone().flat_map(|pane| pane.cells_of(place)).for_each(|cells| column.add(cells));
-        });
+        threads::share_out(
+            threads.min(threads::for_bytes(bytes)),
+            columns.iter_mut().enumerate(),
+            |(place, column)| {
+                std::mem::take(&mut column.counted_early).iter().for_each(|cells| column.take_out(cells));
+                leaving.iter().flat_map(|pane| pane.cells_of(place)).for_each(|cells| column.take_out(cells));
+                entering.clone().flat_map(|pane| pane.cells_of(place)).for_each(|cells| column.add(cells));
+            },
+        );
     }
 
     /// Brings the totals up to date with the pane that is still growing, which counts unless there is an offset.
@@ -285,11 +289,11 @@ impl Queue {
         self.panes.iter().cloned().chain(self.open_until.map(open))
     }
 
-    fn close(&mut self) {
+    fn close(&mut self, threads: usize) {
         let Some(until) = self.open_until.take() else { return };
         let mut sums = vec![Bytes::new(); self.width()];
         // The growing pane is likely to be as large as the one before.
-        let threads = threads::for_bytes(self.panes.back().map_or(0, KeyedPane::bytes));
+        let threads = threads.min(threads::for_bytes(self.panes.back().map_or(0, KeyedPane::bytes)));
         threads::share_out(threads, self.columns.iter_mut().zip(&mut sums), |(column, whole)| {
             let counted = column.counted.take();
             column.uncounted.add_cells(&counted);

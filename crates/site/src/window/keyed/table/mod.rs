@@ -108,10 +108,10 @@ impl Table {
         self.keys.move_to(dictionary, self.stays.end());
     }
 
-    /// Gets ready for the rows of some batches, of which the first has this position.
-    pub fn begin(&mut self, stamp: Stamp, position: u64) {
-        self.slide_to(stamp.tick - 1);
+    /// Gets ready for the rows of some batches, of which the first has this position. It may take so many threads.
+    pub fn begin(&mut self, stamp: Stamp, position: u64, threads: usize) {
         for queue in &mut self.queues {
+            queue.slide_to(stamp.tick - 1, threads);
             match stamp.backdated() {
                 None => queue.open_at(stamp.tick, position),
                 Some(dated) if stamp.tick < queue.expiry(dated) => queue.make_pane(dated, position),
@@ -343,7 +343,7 @@ impl Table {
 
     /// Slides the window so that it ends at `tick`.
     fn slide_to(&mut self, tick: Tick) {
-        self.queues.iter_mut().for_each(|queue| queue.slide_to(tick));
+        self.queues.iter_mut().for_each(|queue| queue.slide_to(tick, 1));
     }
 
     /// The groups whose sums are exact at `tick`.
