@@ -131,6 +131,14 @@ class Alert:
                 break
         return False
 
+    def has_recovered_unseen(self, status):
+        """Whether the last finding before this one was partial and back, and truly so for `keep_firing_for`. Its page may have stayed open."""
+        last = next((each for each in self.statuses_before(status["epoch"]) if each["status"] != "UNCERTAIN" or each.get("partial")), None)
+        if not last or not last.get("partial") or partial_is_across(last):
+            return False
+        keep = self.rule.keep_s * 1000 // TICK_MS
+        return any(self.spell_ends(False).get(tick - keep, 0) >= tick for tick in range(last["cut_tick"], status["cut_tick"]))
+
     def may_be_explained(self, outage, start, end):
         """Whether, at some tick in that time, the value is not across with what the absent site had in the lease before it left."""
         own = frozenset([outage["node"]])

@@ -284,6 +284,8 @@ def sides_allowed(alert, status, exact):
         # A partial finding goes on from the last one, or from the last status.
         last = next((each for each in alert.statuses_before(status["epoch"]) if each["status"] != "UNCERTAIN" or each.get("partial")), None)
         before = {bool(last) and (last["status"] == "FIRING" or partial_is_across(last))}
+    elif alert.has_recovered_unseen(status):
+        before.add(False)
     waiting = {fired for fired in before if (alert.rule.keep_s if fired else alert.rule.for_s)}
     if status.get("partial") and last and open_incident(last) and open_incident(last) == open_incident(status):
         # An incident that was held has not recovered, so `recover_at` may still be its limit.

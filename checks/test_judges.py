@@ -12,6 +12,7 @@ import judge_options
 import options
 import unseen
 import workload
+from alerts import Alert
 from record import Record
 from truth import Truth
 
@@ -221,6 +222,18 @@ class Receivers(unittest.TestCase):
 
 
 class HeldIncidents(unittest.TestCase):
+    def test_a_status_waits_for_its_for_again_beside_an_open_page_only_if_it_has_truly_recovered(self):
+        def may_be_safe(back_ticks, was_across=False):
+            rule = options.rules(3, "-")["keyed-slow-damped"]
+            truth = SimpleNamespace(rule_named=lambda _: rule, sites=frozenset("a"), regions={})
+            alert, incident = Alert(truth, "errors", (("customer", "a"),)), {"id": 1, "state": "open"}
+            said = [{"epoch": 1, "status": "FIRING"}, {"epoch": 2, "status": "UNCERTAIN", "partial": {"across": was_across}, "cut_tick": 100}]
+            alert.events = [{"status": it | {"incident": incident, "reason_code": None}} for it in said]
+            alert.spells[False, None] = dict.fromkeys(range(70, 70 + back_ticks), 69 + back_ticks)
+            return False in judge.sides_allowed(alert, {"epoch": 3, "status": "SAFE", "cut_tick": 160}, 1)
+
+        self.assertEqual([may_be_safe(41), may_be_safe(40), may_be_safe(41, was_across=True)], [True, False, False])
+
     def test_only_one_that_is_still_open_is_across_again_short_of_the_limit(self):
         def may_be_across(value, state, next_id):
             last = {"status": "UNCERTAIN", "partial": {"across": False}, "incident": {"id": 1, "state": state}}
