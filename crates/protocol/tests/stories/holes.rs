@@ -182,14 +182,16 @@ fn a_site_that_is_missed_just_as_its_maintenance_begins_pages_no_low_total() {
     assert_eq!(told(&stage), [""; 0]);
 }
 
-/// Site 0 fails, and is down from 60 s until 400 s. It then has `each_second` records and errors, in a window of five minutes.
-fn back_after_minutes(config: &str, each_second: [i128; 2]) -> Stage {
+/// Site 0 has these `errors`, and is down from 60 s until 400 s. It then has `each_second` records and errors, in a window of
+/// five minutes. Nobody is told anything in its first 9 s.
+fn back_after_minutes(config: &str, errors: i128, each_second: [i128; 2]) -> Stage {
     let mut stage = staged(&config.replace("'10s'", "'5m'"), [0; 3]);
-    set_totals(&mut stage, [900, 0, 0]);
+    set_totals(&mut stage, [errors, 0, 0]);
     stage.run_to(60.0);
     stage.stop(0);
     stage.cut_off.insert((0, 0));
     stage.run_to(400.0);
+    let before = told(&stage);
     let (from, through) = (Stage::tick_ending(60.0), Stage::tick_ending(400.0));
     stage.gaps[0] = Gaps::from_iter([Gap { from, through, is_nameless: true, ..Gap::WHOLE }]);
     stage.cut_off.clear();
@@ -198,7 +200,7 @@ fn back_after_minutes(config: &str, each_second: [i128; 2]) -> Stage {
         stage.set(0, "acme", stage.windows[0]);
         match second {
             0 => stage.restart(0),
-            9 => assert_eq!(told(&stage), ["firing"], "{config}"),
+            9 => assert_eq!(told(&stage), before, "{config}"),
             _ => {}
         }
         stage.run(1_000);
@@ -209,7 +211,7 @@ fn back_after_minutes(config: &str, each_second: [i128; 2]) -> Stage {
 #[test]
 fn a_page_ends_a_lease_after_its_site_has_returned_well_although_its_hole_is_most_of_the_window() {
     for config in shares() {
-        assert_eq!(told(&back_after_minutes(&config, [3, 0])), ["firing", "resolved"], "{config}");
+        assert_eq!(told(&back_after_minutes(&config, 900, [3, 0])), ["firing", "resolved"], "{config}");
     }
 }
 
@@ -217,7 +219,34 @@ fn a_page_ends_a_lease_after_its_site_has_returned_well_although_its_hole_is_mos
 #[test]
 fn a_page_goes_on_if_its_site_returns_failing_or_with_no_records() {
     for (config, each_second) in shares().iter().flat_map(|it| [(it, [3, 2]), (it, [0, 0])]) {
-        assert_eq!(told(&back_after_minutes(config, each_second)), ["firing"], "{each_second:?} {config}");
+        assert_eq!(
+            told(&back_after_minutes(config, 900, each_second)),
+            ["firing"],
+            "{each_second:?} {config}"
+        );
+    }
+}
+
+/// Only site 0 has records, and its last word is of a thousand good requests.
+#[test]
+fn a_site_that_was_well_and_returns_failing_pages_after_a_lease() {
+    for (errors, pages) in [(1, &["firing"][..]), (0, &[])] {
+        let [plain, _] = shares();
+        let mut stage = staged(&plain.replace("'10s'", "'5m'"), [0; 3]);
+        stage.windows[1..].fill([0, 0]);
+        stage.run_to(60.0);
+        stage.stop(0);
+        stage.run_to(400.0);
+        let (from, through) = (Stage::tick_ending(60.0), Stage::tick_ending(400.0));
+        stage.gaps[0] = Gaps::from_iter([Gap { from, through, is_nameless: true, ..Gap::WHOLE }]);
+        stage.windows[0] = [3, errors];
+        stage.restart(0);
+        for second in 2..15 {
+            stage.run(1_000);
+            stage.windows[0] = [3 * second, errors * second];
+            assert!(second > 9 || told(&stage).is_empty());
+        }
+        assert_eq!(told(&stage), pages);
     }
 }
 

@@ -80,7 +80,8 @@ impl Values<'_> {
                 for own in self.at_hand(alert, site, held, look)? {
                     all.extend(fills.iter().map(|fill| added(&own, fill, 1.0)));
                     all.extend(self.evened(alert, site, held, look, &own));
-                    if lean == Lean::Back {
+                    if lean == Lean::Back || lean == Lean::Across && rule.condition.statistic.is_per_record()
+                    {
                         all.extend(self.as_it_has_returned(site, held, look, &own));
                     }
                 }
@@ -141,7 +142,7 @@ impl Values<'_> {
         site.reported_sights(look).chain([sight]).filter_map(evened).collect()
     }
 
-    /// Rule 5: a site's own sums stretched over its holes, if it has had a lease of records since those and lost none.
+    /// Rule 1: a site's own sums stretched over its holes, if it has had a lease of records since those and lost none.
     fn as_it_has_returned(&self, site: &Site, held: Held, look: &Look, sums: &[i128]) -> Vec<Sums> {
         let (rule, lease_ticks) = (self.case.oracle.rule, self.case.oracle.lease_ms / TICK_MS);
         let has_records = Truth::size(&rule.condition, sums) >= i128::from(rule.condition.min_records.max(1));

@@ -163,7 +163,7 @@ fn sides_of(track: &Track, waits: Waits, values: &Values<'_>, evidence: Evidence
     // Floors prove only the seen value, so the filled value of a calm alert is not looked at.
     if track.phase() != Some(Phase::Open) && (seen == Some(Level::Across) || track.opening.is_some()) {
         let is_explained = explainers.iter().any(|(site, _)| !values.has_word(*site));
-        let is_across = !is_explained && values.is_filled_across(track, awaited(track));
+        let is_across = !is_explained && values.is_filled_across(track, awaited(track), waits.lease);
         let is_theirs = seen == Some(Level::Across) && !values.is_across_without(track, awaited(track));
         let is_across = is_across && !is_theirs;
         sides.opens = (is_across || !values.has_no_site()).then_some(is_across);

@@ -111,8 +111,8 @@ impl<'a> Values<'a> {
         self.filled_as(track, except, &[])
     }
 
-    /// Rule 5. A site that has lost no acknowledged input may be judged by its records once it has had a lease of them.
-    pub fn is_filled_back(&self, track: &Track, lease: u64) -> bool {
+    /// The sites whose own records may stand in for their last words: they have had a lease of those, and have lost none.
+    fn returned(&self, lease: u64) -> Vec<SiteId> {
         let (condition, least) = (&self.rule.condition, i128::from(self.rule.condition.min_records.max(1)));
         let speaks_for_itself = |it: &&Absent<'_>| {
             it.holes_ended.is_some_and(|tick| self.tick() >= tick + lease)
@@ -120,7 +120,11 @@ impl<'a> Values<'a> {
                 && it.weights(self.run, false).iter().all(|part| *part < 1.0)
                 && self.lacks.part(it.site, self.key).is_some_and(|own| condition.count(own) >= least)
         };
-        let returned = Vec::from_iter(self.absent().filter(speaks_for_itself).map(|it| it.site));
+        self.absent().filter(speaks_for_itself).map(|it| it.site).collect()
+    }
+
+    pub fn is_filled_back(&self, track: &Track, lease: u64) -> bool {
+        let returned = self.returned(lease);
         [&[][..], &returned].iter().dedup().any(|it| self.filled_as(track, &[], it) <= Some(Level::Back))
     }
 
@@ -144,10 +148,15 @@ impl<'a> Values<'a> {
     }
 
     /// Whether that is across, and a rule that has only just begun has seen enough to say so. No word lasts for a new incident.
-    pub fn is_filled_across(&self, track: &Track, except: &[SiteId]) -> bool {
-        let is_across = self.filled(&Track::default(), except) == Some(Level::Across)
-            || self.goes_on_without_excused(track, except);
-        is_across && !self.is_too_young() && !self.may_be_tilted(track)
+    pub fn is_filled_across(&self, track: &Track, except: &[SiteId], lease: u64) -> bool {
+        // Traffic comes back slowly, so a site's first records say too little of a total.
+        let returned =
+            if self.rule.condition.statistic.is_per_record() { self.returned(lease) } else { Vec::new() };
+        let is_across = |it: &&[SiteId]| self.filled_as(&Track::default(), except, it) == Some(Level::Across);
+        let is_across = [&[][..], &returned].iter().dedup().any(is_across);
+        (is_across || self.goes_on_without_excused(track, except))
+            && !self.is_too_young()
+            && !self.may_be_tilted(track)
     }
 
     /// `None` if no site that counts knows the key.
