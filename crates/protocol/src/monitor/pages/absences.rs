@@ -1,6 +1,5 @@
 //! Which sites a round lacks, since when, and how much of each window.
 
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
@@ -36,8 +35,6 @@ pub(in crate::monitor) struct Absence {
     pub seen_through: Tick,
     /// Numbers the absences in the order in which they began, from 1. It is 0 if an earlier leader has met this one.
     pub serial: u64,
-    /// Whether some site had returned too lately for this one's floors to allow for it.
-    pub left_at_a_return: bool,
     /// Whether its last word is from before an edit of the value or the limit, and whether a round had lacked it by then.
     pub is_of_another_rule: bool,
     pub was_met_under_another_rule: bool,
@@ -238,7 +235,6 @@ impl Absences {
         let holes =
             |site: SiteId| gaps.get(&site).into_iter().flat_map(Gaps::iter).filter(|gap| !is_of_youth(gap));
         let lacks = |site: SiteId| is_missing(site) || holes(site).next().is_some();
-        let last_return = LazyCell::new(|| scope.last_return());
         for site in scope.members.iter().copied().filter(|site| lacks(*site)) {
             let (departure, is_missing) =
                 (scope.departure(site).or(scope.excused_departure(site)), is_missing(site));
@@ -273,7 +269,6 @@ impl Absences {
                     left,
                     seen_through,
                     serial: if is_met { 0 } else { self.serial },
-                    left_at_a_return: seen_through < *last_return + PROMISE_MS / TICK_MS,
                     was_met_under_another_rule: false,
                     is_of_another_rule: false,
                     was_missing: is_missing,

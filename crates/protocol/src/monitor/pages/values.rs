@@ -334,10 +334,8 @@ impl<'a> Values<'a> {
         self.is_crowded(site) || self.get(site).is_some_and(|it| it.is_unseen_in(self.run))
     }
 
-    /// Floors cover only the sites that were at hand when they were lent.
     pub fn has_word(&self, site: SiteId) -> bool {
-        let Some(absent) = self.get(site).filter(|_| !self.is_crowded(site)) else { return false };
-        self.words_of(absent).any(|word| matches!(word, Word::Sums(_)) || !absent.left_at_a_return)
+        !self.is_crowded(site) && self.get(site).and_then(|it| self.words_of(it).next()).is_some()
     }
 
     pub fn is_unseen_without_a_word(&self, site: SiteId) -> bool {
