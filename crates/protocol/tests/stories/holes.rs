@@ -270,3 +270,25 @@ fn maintenance_does_not_give_up_a_site_that_has_restarted_and_awaits_its_first_b
         }
     }
 }
+
+/// Site 0's last word is of the failure, and fills next to nothing.
+#[test]
+fn a_site_that_restarted_during_a_page_and_has_recovered_is_not_among_those_that_it_is_held_for() {
+    for config in totals("above = 270") {
+        let mut stage = staged(&config.replace("'10s'", "'10m'"), [0; 3]);
+        set_totals(&mut stage, [900, 0, 900]);
+        stage.run_to(45.0);
+        let (from, through) = (Stage::tick_ending(44.0), Stage::tick_ending(45.0));
+        stage.gaps[0] = Gaps::from_iter([Gap { from, through, is_nameless: true, ..Gap::WHOLE }]);
+        stage.restart_with(0, true);
+        stage.run_to(60.0);
+        stage.cut_off.insert((2, 0));
+        stage.run_to(75.0);
+        set_totals(&mut stage, [0, 0, 900]);
+        stage.run_to(100.0);
+        assert_held_by(&stage, 2, &config);
+        set_totals(&mut stage, [900, 0, 900]);
+        stage.run(5_000);
+        assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
+    }
+}

@@ -526,6 +526,11 @@ impl<'a> Values<'a> {
         }
         sites.sort_unstable();
         sites.dedup();
+        // A failure at a site whose hole has closed is a new one, unless that hole is what keeps the incident open.
+        let lacking =
+            Vec::from_iter(self.lacking().filter(|site| sites.binary_search(site).is_ok()).sorted().dedup());
+        let are_enough = !lacking.is_empty() && self.filled(track, &lacking) <= Some(Level::Back);
+        let sites = if are_enough { lacking } else { sites };
         // A new incident is judged without them, and must not be across from the start for the records of those at hand.
         let missing = Vec::from_iter(sites.iter().copied().filter(|site| !self.lacks.is_at_hand(*site)));
         let tilts = !fires_on_silence(self.rule) && self.is_across_without(track, &sites);
