@@ -85,7 +85,11 @@ impl LastWords {
     /// A word with its own gaps filled by the site's older word, or else stretched over them. `None` if it says less than that.
     pub fn filled(&self, rule: &Rule, site: SiteId, mut word: LastWord) -> Option<LastWord> {
         let old = self.of(site).map(|(word, _)| word);
-        if word.gaps.has(&Caveat::Filling) || old.is_some_and(|old| word.tick <= old.tick) {
+        // A site on a new disk learns of its loss from the leader, and takes its first sums for complete.
+        let says_less = |old: &LastWord| {
+            word.tick <= old.tick || (word.log != old.log && !word.gaps.has(&Caveat::LostInput))
+        };
+        if word.gaps.has(&Caveat::Filling) || old.is_some_and(says_less) {
             return None;
         }
         if word.is_of_some_keys {
