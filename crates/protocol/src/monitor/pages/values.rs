@@ -159,23 +159,22 @@ impl<'a> Values<'a> {
             && !self.may_be_tilted(track)
     }
 
-    /// `None` if no site that counts knows the key.
-    fn fill(&self, track: &Track, except: &[SiteId], returned: &[SiteId]) -> Option<Fill> {
+    /// The filled sums, and the floors that add to their margin. `None` if no site that counts knows the key.
+    fn fill(&self, track: &Track, except: &[SiteId], own: &[SiteId]) -> Option<(Vec<i128>, Vec<f64>)> {
         let (mut sums, mut floors, mut is_known) = (self.sums_without(except), Vec::new(), self.is_known);
         let has_some = except.iter().any(|site| self.lacks.is_at_hand(*site));
         // A total that fires on silence is across without any site, so such a crossing is no other's.
         if !except.is_empty() && (self.is_deserted || has_some) && fires_on_silence(self.rule) {
             return None;
         }
-        self.even_out(&mut sums, except, returned);
+        self.even_out(&mut sums, except, own);
         if let Some(young) = self.lacks.young(self.run) {
             let covered = sums.clone();
             add_scaled(self.rule, &mut sums, &covered, young.uncovered.iter().copied().map(stretch));
         }
         let is_low = !self.words().is_empty() && fires_on_silence(self.rule);
         let others = OnceCell::new();
-        for (absent, word) in self.words().iter().filter(|(it, _)| !is_in(except, it) && !is_in(returned, it))
-        {
+        for (absent, word) in self.words().iter().filter(|(it, _)| !is_in(except, it) && !is_in(own, it)) {
             // Rule 4.
             let has_run_out = absent.has_run_out && (is_low || !self.has_left_during(absent, track));
             let weights = absent.weights(self.run, has_run_out);
@@ -297,9 +296,6 @@ impl<'a> Values<'a> {
 fn is_in(sites: &[SiteId], absent: &Absent<'_>) -> bool {
     sites.binary_search(&absent.site).is_ok()
 }
-
-/// The filled sums, and the floors that add to their margin.
-type Fill = (Vec<i128>, Vec<f64>);
 
 /// See [`Values::have_others_halved`].
 type Others = (Vec<i128>, Vec<(Tick, Vec<i128>)>);
