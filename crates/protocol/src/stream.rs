@@ -172,6 +172,9 @@ impl Stream {
         if chunk.received >= self.acked {
             self.shared.fill(self.place_of(chunk.received), &mut self.outgoing);
             self.outgoing.drain(..self.place_of(chunk.received));
+            if self.outgoing.is_empty() {
+                self.outgoing = VecDeque::new();
+            }
             self.acked = chunk.received;
             self.sent = if chunk.resend { self.acked } else { self.sent.max(self.acked) };
         }

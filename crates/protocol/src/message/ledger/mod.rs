@@ -58,7 +58,8 @@ pub struct LedgerOrder {
     pub mirrored: Option<StreamMark>,
     /// Whether to send an update at every judged tick, even with no news.
     pub every_round: bool,
-    /// Whether the leader takes [an update in parts](Update::into_parts). It says so until it has heard from the stream.
+    /// Whether the leader takes [an update in parts](Update::into_parts), and [packed names](Reply::names). It says so until
+    /// it has heard from the stream.
     pub takes_parts: bool,
     /// A site that has this many statements with a debt or a key makes no more unasked. It lists those keys as unwatched.
     pub credit: u64,
@@ -244,7 +245,8 @@ pub struct Reply {
     /// Those buckets' sums at each judged tick from the direction's until just before the update's, the oldest first.
     /// Nearly always there is none. Of more than [`Reply::MAX_EARLIER`], the oldest are left out.
     pub earlier: Vec<Answer>,
-    /// The keys that the site had at the direction's tick, in the buckets whose names were wanted.
+    /// The keys that the site had at the direction's tick, in the buckets whose names were wanted. Many take far less time
+    /// to write and to read if they are in order, since they are then packed.
     pub names: Vec<GroupKey>,
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::statement::Bucket;
 
-/// Each item is at its home or after it, with no empty slot between. At most three quarters of the slots are taken.
+/// Each item is at its home or after it, with no empty slot between. From about a third to three quarters of the slots are taken.
 ///
 /// Every `key` must give an item's bucket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,7 +96,7 @@ impl<T> Table<T> {
             slot = self.after(slot);
         }
         self.len -= 1;
-        if self.len < self.slots.len() / 8 {
+        if 4 + self.len < self.slots.len() / 3 {
             self.refit(&key);
         }
         Some(old)
@@ -104,7 +104,7 @@ impl<T> Table<T> {
 
     #[cold]
     fn refit(&mut self, key: &impl Fn(&T) -> Bucket) {
-        let empty = std::iter::repeat_with(|| None).take(4 + self.len * 5 / 2).collect();
+        let empty = std::iter::repeat_with(|| None).take(4 + self.len * 7 / 4).collect();
         for item in std::mem::replace(&mut self.slots, empty).into_iter().flatten() {
             let slot = self.find(key(&item), key);
             self.slots[slot] = Some(item);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::findings::has_records;
+use super::proof::KeyTally;
 use super::unsent::{Draft, Unsent, Wish};
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, KeyId, Mode, Statement};
@@ -301,7 +302,15 @@ impl LedgerProver {
                     directions.contains_key(site)
                         && !matches!(self.book.cell(bucket, *site), Some(Statement::Lends { floor: 0, .. }))
                 };
-                [holders(bucket).find(is_asked).or_else(of_storm), None]
+                let first = holders(bucket).find(is_asked).or_else(of_storm);
+                // In a large storm some keys share a bucket, and the other's name would take one more step.
+                let of_other_key = |first: SiteId| {
+                    (!self.cadence.is_slow && self.book.only_id(bucket).is_none()).then_some(())?;
+                    let is_left = |key: &&KeyTally| !has_name(&first, key.id) && self.is_notable(key);
+                    let id = self.tally(bucket).keys.iter().find(is_left)?.id;
+                    holders(bucket).find(|site| has_name(site, id))
+                };
+                [first, first.and_then(of_other_key)]
             },
         );
         let ids = Vec::from_iter(lacks.names.iter().copied().enumerate());

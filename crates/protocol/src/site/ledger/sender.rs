@@ -327,7 +327,10 @@ impl Sender {
         let behind = (tick.since(direction.tick) / interval).min(Reply::MAX_EARLIER as u64);
         let earlier =
             (1..=behind).rev().map(|back| self.answer(tick - back * interval, &buckets, source)).collect();
-        let names = names([direction.tick, tick], &direction.names, source);
+        let mut names = names([direction.tick, tick], &direction.names, source);
+        if self.part_size.is_some() && names.len() >= LEAST_PIECE {
+            names.sort_unstable();
+        }
         self.book.direct(&direction.directives, source.ids, tick);
         let mut update = self.update();
         // Ticks may have been sealed meanwhile, which it has skipped for want of room.

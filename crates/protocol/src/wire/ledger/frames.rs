@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::Shape;
 use super::coder::{Coder, LONG_LIST, Topic};
 use super::held::{CLASSES, Held, Place};
-use super::requests::names;
+use super::names;
 use super::seal::Seal;
 use super::statement::{Cell, Occasion, fill_id, fill_row};
 use super::window::Windows;
@@ -171,7 +171,7 @@ impl Frames {
         if earlier.len() > Reply::MAX_EARLIER {
             return Err(WireError("a reply speaks of too many ticks"));
         }
-        Ok(Reply { update, earlier, names: names(coder, &mut self.name, &reply.names)? })
+        Ok(Reply { update, earlier, names: names::any(coder, &mut self.name, &reply.names)? })
     }
 
     fn answer(

@@ -174,18 +174,26 @@ impl Held {
             if class.is_none() {
                 self.places.remove(bucket);
             }
-            if cells.len() < cells.capacity() / 4 {
-                cells.shrink_to(2 * cells.len());
+            if cells.capacity() > cells.len() + 2 * spare(cells.len()) {
+                cells.shrink_to(cells.len() + spare(cells.len()));
             }
         }
         if let Some(class) = class {
             let cells = &mut self.classes[usize::from(class)];
             let slot = cells.len().try_into().map_err(|_| TOO_MANY)?;
             self.places.insert(bucket, Place { class, slot }.bits());
+            if cells.len() == cells.capacity() {
+                cells.reserve_exact(spare(cells.len()));
+            }
             cells.push(Packed::new(bucket, statement));
         }
         if self.numbers > MAX_NUMBERS { Err(TOO_MANY) } else { Ok(()) }
     }
+}
+
+/// The room that a class of this size keeps for more. Thousands of streams have all of theirs at once.
+fn spare(len: usize) -> usize {
+    4 + len / 8
 }
 
 #[inline]

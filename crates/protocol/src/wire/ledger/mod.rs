@@ -8,6 +8,7 @@ mod arithmetic;
 mod coder;
 mod frames;
 mod held;
+mod names;
 mod parity;
 mod requests;
 mod room;

@@ -1,11 +1,10 @@
 //! What the leader writes to a stream.
 
 use itertools::Itertools;
-use safezone_rules::GroupKey;
 
-use super::Shape;
 use super::coder::{Coder, LONG_LIST, Topic};
 use super::seal::Need;
+use super::{Shape, names};
 use crate::Tick;
 use crate::message::ledger::{Bucket, Direction, Mode, Request, Spelling};
 use crate::wire::WireError;
@@ -71,7 +70,7 @@ impl Requests {
                 tick: self.tick(coder, tick)?,
                 buckets: self.queried(coder, &queried, buckets)?,
             }),
-            2 => names(coder, &mut self.name, keys).map(Request::Reserve),
+            2 => names::plain(coder, &mut self.name, keys).map(Request::Reserve),
             3 => Ok(Request::Limits),
             5 => Ok(Request::Hold(Some(self.tick(coder, tick)?))),
             6 => Ok(Request::Hold(None)),
@@ -134,6 +133,7 @@ impl Requests {
         if end + new.len() > MAX_DIRECTED {
             self.directed = new.iter().take(MAX_DIRECTED).map(|(bucket, _)| *bucket).collect();
         } else {
+            self.directed.reserve_exact(new.len());
             self.directed.resize(end + new.len(), 0);
             for (nth, ((bucket, _), place)) in new.iter().zip(places).enumerate().rev() {
                 self.directed.copy_within(place..end, place + nth + 1);
@@ -180,16 +180,4 @@ fn with_modes(
         (number, Mode::ALL.get(usize::from(last)).copied().unwrap_or(Mode::Push))
     };
     Ok(numbers.into_iter().enumerate().map(with_mode).collect())
-}
-
-/// Keys by name. Each is told by how it differs from the last.
-pub fn names(
-    coder: &mut Coder<'_>,
-    last: &mut Vec<u8>,
-    keys: &[GroupKey],
-) -> Result<Vec<GroupKey>, WireError> {
-    coder.list(Topic::Count.given([3]), keys, |coder, key| {
-        coder.text(last, key.map_or(&[], GroupKey::as_bytes))?;
-        GroupKey::from_bytes(last).ok_or(WireError("a key is not UTF-8"))
-    })
 }
