@@ -45,7 +45,7 @@ def complaints(side, words, lost_at=None):
     return sum(1 for _, complaint in judge_options.each_group_and_partial_finding_is_paged(record, truth) if complaint)
 
 
-def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None, first_cut=1005):
+def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None, first_cut=1005, customer=None, opened=0):
     """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s until it is back."""
     errors = {"a": 40 if side == "FIRING" else 0, "b": their_errors}
     later = errors if errors_after is None else errors | {"b": errors_after}
@@ -63,10 +63,10 @@ def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how
         outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000, "up": back, "back": back, "how": how}] if 100_000 <= end and start <= back else [],
         may_be_in_maintenance=lambda *_: has_leave,
     )
-    alert = SimpleNamespace(name="errors", truth=truth, rule=rule or options.Rule(), customer=None, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
+    alert = SimpleNamespace(name="errors", truth=truth, rule=rule or options.Rule(), customer=customer, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
     alert.value = lambda *_: errors["a"] / 100
     alert.events = [{"status": {"missing_sites": ["b"], "excluded_sites": [], "cut_tick": tick, "changed_at_unix_ms": 100 * at}} for tick, at in ((first_cut, 1015), (1020, 1020))]
-    return unseen.explain_the_page(alert, {"status": side, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held"}})
+    return unseen.explain_the_page(alert, {"status": side, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held", "started_at_unix_ms": opened}})
 
 
 class Maintenance(unittest.TestCase):
@@ -101,6 +101,11 @@ class Maintenance(unittest.TestCase):
     def test_if_the_change_that_misses_a_site_names_a_cut_with_it_the_first_without_is_of_no_later_tick(self):
         cases = ((30, 1012), (30, 1016), (0, 1012))
         self.assertEqual([is_explained("SAFE", errors, a_fails_until=tick, first_cut=995) for errors, tick in cases], [True, False, False])
+
+    def test_a_customers_few_failing_records_keep_its_page_open_only_for_a_site_that_left_during_that(self):
+        few = dict(rule=options.Rule(min_records=250), customer="tiny", a_fails_until=2000)
+        cases = ({}, {"opened": 101_000}, {"a_fails_until": 0}, {"customer": None}, {"cut": 2240})
+        self.assertEqual([is_explained("SAFE", 0, **(few | it)) for it in cases], [True, False, False, False, False])
 
     def test_under_a_total_that_is_a_site_with_its_share_of_the_failure(self):
         total = options.Rule("sum(status >= 500)", limit=70, min_records=0)

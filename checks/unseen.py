@@ -95,6 +95,13 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
         """No one site need reach the limit of a total. It fails if all would with as much, or if it takes the others across."""
         return suits_the_page([len(alert.sites) * it for it in word]) or suits_the_page([a + b for a, b in zip(word, others)])
 
+    def is_short_of_records(seen: list[Any], unseen: list[Outage]) -> bool:
+        """Rule 5: a customer's few records are failing, and a site that left during its page is unseen."""
+        if not (is_open and alert.customer and any(it["down"] >= status["incident"]["started_at_unix_ms"] - TICK_MS for it in unseen)):
+            return False
+        lax = dataclasses.replace(alert.rule, min_records=0)
+        return bool(options.is_beyond(lax, lax.value_of(*seen), is_firing=True))
+
     def was_theirs(outage: Outage, unseen: set[str]) -> bool:
         """Rules 3 and 6: as the site left, the other sites were on the status's side, and the page was not.
 
@@ -114,7 +121,7 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
         for away in {frozenset(it["node"] for it, is_away, _ in lacking if is_away), frozenset()}:
             if suits_the_page(seen := sums_of(alert, tick, alert.sites - away)):
                 continue
-            if any(was_theirs(it, {it["node"] for it in unseen}) for it in unseen):
+            if is_short_of_records(seen, unseen) or any(was_theirs(it, {it["node"] for it in unseen}) for it in unseen):
                 return True
             parts = {it["node"]: part for it, is_away, part in lacking if is_away == (it["node"] in away)}
             for then in range(int(first) // TICK_MS, int(last) // TICK_MS + 1):
