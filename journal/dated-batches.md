@@ -64,6 +64,20 @@ The same was measured again at 16f3a3da, on an idle machine with 16 cores for ea
 | No batch is backdated | 1.283, 1.144, 1.328, 1.453 | +3%, which is within the spread |
 | Eight named sources, and every batch is 5 s old | 1.435, 1.277, 1.461, 1.539 | +14% |
 
+Most of that was the joining of a closed pane's parts. Fifty batches go into one pane, so joining in pairs copies each cell five times. We timed the packing alone, in an optimised build, for two sums over uneven keys:
+
+| Parts are joined | Seconds for a million records | Bytes |
+|---|--:|--:|
+| Never | 0.11 | 17.5 million |
+| In pairs, by sorting | 0.35 | 10.3 |
+| In pairs, by merging two streams | 0.36 | 10.3 |
+| **Eight at a time** | 0.18 | 12.8 |
+| Sixteen at a time | 0.20 | 11.3 |
+
+We had expected the merge to win, but the sort already merges runs. Parts under 512 bytes still go in pairs, since each has a cost of its own in memory.
+With every batch 5 s old, a development build of the site then took 1.424, 1.389 and 1.413, where it had taken 1.765, 1.573 and 1.635 in alternate runs. That is 14% less.
+Release builds were not timed against b222729a again.
+
 A backtest of a log of 993 MB, with 5.2 million lines, takes 11 s and 68 MB under a plain rule. Reversed it takes 52 MB, and as one JSON array 59 MB, with the same changes at its end.
 With a rule over 100,000 keys as well it takes 209 MB. A fresh log of 1,050 MB with uneven keys took 207 MB. That was 524 MB while the oracle kept a row for every key in each of its last 64 ticks.
 

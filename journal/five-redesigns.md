@@ -51,7 +51,7 @@ Counts stayed exact through 40 kills and pauses with rotations, backlogs paged n
 
 | Redesign | Missed |
 |---|---|
-| Sources | A buffered log paged a low total in 2 of 12 runs of the review's script, and a regression is not ruled out. The rows 38, for a ratio, and 103 have had no fix. A site's processor time is up by 14% if every batch is 5 s old |
+| Sources | A buffered log paged a low total in 2 of 12 runs of the review's script, and a regression is not ruled out. The rows 38, for a ratio, and 103 have had no fix. A site's processor time is up by 14% if every batch is 5 s old. [The later figures](sources.md#where-each-condition-stands) replace these |
 | The nine rules | 8 of 1,274 fresh seeds were wrong, where 5,000 of each kind should have none, and one of those misses a page. Against b222729a there are fewer false, repeated and early pages, but 140 missed for 121, and 95 stuck for 82. For keys the checker mostly accepts either answer. A failure pages up to two minutes late beside a dead site after a restore or an edit, which is only stated as a bias. Nine plans were unmarked after 30 timings, and not 300 |
 | Connectors | About 4,300 lines, for 3,487 |
 | Takeovers | [At the target](where-the-time-goes.md) a rule had no answer for 8.3 s. Settled keys go unanswered in a large storm. The row 26 has had no fix |

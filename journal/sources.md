@@ -144,3 +144,34 @@ At 8902c383, 150 plain seeds from 1,000 had no failure. Of 200 seeds from 100 wi
 - **A backlog read as a surge.** Seeds 3 and 4 failed: a site's steady 1,200 records in 12 s read up to 1,352. A backlog came in batches of 2 s, each dated by its end, and one under 2 s old was dated now.
   So up to 2 s of records stayed in the window too long. A named batch is now dated by its own time from half a second on, and a shipper cuts a young backlog into half seconds.
 - **A restart forbade SAFE for input with no name.** Only a growing hole was marked as nameless, so `checks/promises.py` saw `source_down` once the hole had closed. Both are marked now.
+
+## Tests that failed by chance
+
+We ran the 25 fleet tests of sources, `tail` and `scrape` ten times each, up to 45 at once on three cores, and the five of `shippers.rs` twice. One run failed.
+The test behind nginx rotated its log to `access.log.700`, which is no usual name. A starved `tail` that never saw such a file reported a loss, as it must. At 30 at once it failed 13 of 60 runs, and with usual names none of 60.
+By reading, the test of a shipper that backs off stopped shipping while it asked for the incidents, so a slow answer would have let the total truly fall. It now ships on.
+
+## Where each condition stands
+
+These are the aims that were set for the sources and the connectors. A figure that is marked *earlier* was not measured again at c92a65e0 or just before it.
+
+| Sources | Figure | |
+|---|---|---|
+| 1. Each row of SOURCES and TIME is gone, a bias, or a known issue with an attempt | Of 31 rows, 24 are gone. Rows 38, 58, 96, 98, 104 and 105 are biases in whole or in part. [Row 103](bugs/slewing-clock-makes-a-healthy-site-missing.md) is still known: such a site is not SAFE for 4 s of 100, down from 57, and a leader is not mended | Met |
+| 2. The review's section 12 is closed, and the older ones still are | 3 of 3. The buffered log was closed in 24 of 24 further runs. Of the older sections, the 37 cases on shippers, imports, seeds and clocks were run, and are closed | Met, as far as was run |
+| 3. Real shippers under seeded faults | The five tests of `shippers.rs` passed twice each | Met |
+| 4. One dead server of 30, and the bytes of 24,000 sources | Its fleet test passed 11 times of 11. At 800 real sites a report takes 3.7% more, for a limit of 10% | Met |
+| 5. `audit` and the oracle, and a site's processor time | 60 fresh seeds of `--backlogs --sources` had no failure, nor had the fleet tests of backlogs. `site_cost.py` gave +3% *earlier*, for a limit of 10%. With every batch old it gave +14%, and [a development build](dated-batches.md#what-it-costs) now takes 14% less on that input | Met |
+| 6. A backtest of a gigabyte, and the demo | 993 MB in 68 MB, *earlier*. The review's script is closed. The demo was not run again | Met, but for that |
+
+| Connectors | Figure | |
+|---|---|---|
+| 1. The review's section 14 is closed, and the older ones still are | 16 of 16, and the same 37 | Met, as far as was run |
+| 2. Each row of CONNECTORS is gone or a bias | Of 16 rows, 12 are gone. Rows 17, 24, 25 and 71 are biases | Met |
+| 3. The import | No difference from promtool in 2,000 fresh cases, and 37 of 41 public alerts, or 90% for an aim of 85%. Both are *earlier*, and that sample is [an easier one](import-of-vectors.md#evidence) | Met |
+| 4. Every way of rotating, under kills | The seeded test's 200 seeds pass, and the real logrotate passed ten times. 8,200 seeds passed *earlier* | Met |
+| 5. Fewer guesses, and no more than 3,487 lines | Five guesses are gone. There are 4,309 lines, and [removing every remaining guess](connectors.md#what-it-cost) would leave about 3,800 | **Missed** |
+
+Four rows of other causes had had no attempt either. [Row 35](bugs/upgrade-beside-an-absent-site-pages.md) is fixed, and so is [a missed edit of `weight_field`](bugs/old-seed-file-weighs-records-otherwise.md).
+[Row 41](bugs/standby-alertmanager-pages-again-and-never-resolves.md) is narrowed and partly a bias. [Row 107](bugs/finer-steps-are-in-doubt.md) stays, with the measured cost of its fix.
+The seeds 9300019 and 9300059 of `--still --sources` and 9300058 of `--never-whole --sources` pass, by the changes to rules 6 and 8 of [the nine](nine-rules.md).
