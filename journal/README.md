@@ -51,7 +51,7 @@ Older entries use the names that the code had then:
 | [tables](tables.md) | A limit and an owner for each customer, and a rule file for each team |
 | [edits](edits.md) | Reconciling, and making a rule before its old version is broken off |
 | [witnessed epochs](witnessed-epochs.md), [lost memory](lost-memory.md), [accepting a loss](accept-loss.md), [copying a store](store-copy.md), [leads about pages and restores](leads-of-pages-and-restores.md) | What is known after a disk is lost, restored or moved |
-| [the store's crate](store-crate.md), [scopes](scope-statuses.md), [batches](store-batches.md), [takeovers](statuses-outlast-terms.md), [waits](stored-waits.md), [storms](storms.md), [their timeline](storm-timeline.md), [their pages](pages-in-a-storm.md) | Statuses that are stored, and never inferred |
+| [the store's crate](store-crate.md), [scopes](scope-statuses.md), [batches](store-batches.md), [takeovers](statuses-outlast-terms.md), [waits](stored-waits.md), [storms](storms.md), [their timeline](storm-timeline.md), [their keys side by side](storms-side-by-side.md), [their pages](pages-in-a-storm.md) | Statuses that are stored, and never inferred |
 | [one wire version](one-wire-version.md) | Why the older ones went |
 
 | The site | |
