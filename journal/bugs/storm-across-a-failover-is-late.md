@@ -96,3 +96,12 @@ That was one run of a test build on four busy cores.
 
 The same run, on three busy cores, had the first key of each kill decided after 4.7 to 5.7 s at `583bcced`, and after 3.9 to 4.3 s at `209cc6ee`. **That still misses the 3 s, on the leader's side.** From its change, each key took at most 0.31 s to the webhook and 0.54 s to the stand-in, of which 0.3 s are its own.
 With no kill, keys took 0.5 to 2.0 s from their records to both.
+
+With release builds on 32 idle cores, the leader was killed 20 s after a storm began at two sites, and a new key crossed just then. The two builds took turns, three times each:
+
+| Keys that fire | At both receivers after, with b222729a | With 823b4994 | Of that, after its change |
+|--:|--:|--:|--:|
+| 300,000 | 3.1 to 3.5 s | 2.1 to 2.4 s | at most 0.33 s |
+| 1,000,000 | 9.5 to 11.0 s | **6.1 to 6.5 s** | at most 0.16 s |
+
+So the 3 s hold among 300,000. Among a million the new leader takes 6 s to make the change, whatever waits for the receivers. The webhook had had only 3,000 of the 300,000 pages by then, for 11,000 to 13,000 with b222729a, since its concurrency is now 1 unless it is declared.
