@@ -61,6 +61,7 @@ Older entries use the names that the code had then:
 | [lines](one-reading-of-a-line.md), [times](times-of-real-logs.md), [envelopes](values-and-envelopes.md), [absent fields](absent-fields.md) | Real logs are read rightly, or refused |
 | [fast parsers](parsers-near-the-limit.md), [a site beside its last release](site-beside-1a9b12ab.md) | What each way in costs |
 | [pairs](pairs.md) | A site of two machines, and the holes that its design had |
+| [quick-restart](quick-restart.md) | Where the restart of a site with a million keys goes, and how it was halved |
 | [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |
 | [groups](site-groups.md), [their shared table](shared-table.md), [checkpoints](site-checkpoints.md) | Sums for keys that nobody declared, long windows, and a quick start |

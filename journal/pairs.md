@@ -42,6 +42,7 @@ Found by the model:
 |---|--:|---|--:|
 | in sync | 1 | in every order | 122,897 |
 | in sync | 3 | in order, with each fault at any moment | 2,801,287 |
+| in sync, with copied and moved disks among the faults (`90d656df`) | 3 | the same | 3,361,603 |
 | two empty disks | 2 | the same | 699,700 |
 | a lone site's disk and an empty one | 2 | the same | 799,696 |
 
@@ -58,9 +59,9 @@ It has no clean stops, and takes a disk only from a pair that is in sync.
 The model says only that a pair heals once its faults are over. So it could not see what the first 150 seeds found:
 
 - **A member that can send, and not receive, won the lead and never knew.** Its site was missing for as long as that lasted, in 5 seeds. A member now has the leader call it after 250 ms of silence, and asks for the lead only once that call has come.
-- **An active member that hears the coordinators, and cannot reach them, is replaced late.** It hears the first calls, so its partner suspects nothing until TCP stalls. This is not mended. It is the only failure left in the 400 seeds: in 7, statuses were UNCERTAIN for 0.1 to 0.6 s. With `--restores`, a cut both ways did that once, for 0.1 s.
+- **An active member that hears the coordinators, and cannot reach them, is replaced late.** It hears the first calls, so its partner suspects nothing until TCP stalls. That was the only failure left in the 400 seeds, and [is mended](#a-member-that-hears-and-is-not-heard). In 7, statuses were UNCERTAIN for 0.1 to 0.6 s. With `--restores`, a cut both ways did that once, for 0.1 s.
   Failing over whenever a report goes unanswered would mend it, and would have every pair fail over under a leader that is overloaded.
-- **A disk that is lost just before a restore stops its pair**, in 2 of 100 seeds with `--restores`. For all that anyone knows, the lost part of the store had made that disk the only one. An operator must accept the loss. The simulated one does not, so those seeds fail.
+- **A disk that is lost just before a restore stops its pair**, in 2 of 100 seeds with `--restores`. For all that anyone knows, the lost part of the store had made that disk the only one. It [now goes on](#a-disk-that-is-lost-beside-a-restore).
 
 ## On real processes
 
@@ -88,15 +89,84 @@ After a single fault no status was UNCERTAIN, the crossing took at most 2.0 s, a
 
 Its first judge called a recovery a wrong SAFE, since a status can have a `checked_through_tick` from before its own `cut_tick`. It now takes the later. A record with a lost batch, a doubled one or a wrong SAFE put into it is caught.
 
+## An old copy of a disk
+
+Both members are down, and one starts on a backup that is newer than the site's last report. It took the lead, and served SAFE without the batches since the backup.
+
+| Option | Outcome |
+|---|---|
+| A member that has started never leads before it has met its partner | Safe for any copy, but a pair that loses power and gets only one machine back needs an operator. It also does nothing for a member that was alone already, which is the usual case while a partner is down |
+| The change time of a file that is never written | A recursive `chown`, as Kubernetes does at each mount, would make every start a copy |
+| The inode and birth time of the `pair` file | `rsync` skips a file that has not changed |
+| **The inode and birth time of the state's file** | Chosen. That file changes every few seconds, so no tool skips it |
+
+The first draft gave a copy a third standing beside whole and behind, with new cases in the comparison of logs and a race with stale announcements. **A copy is simply another disk**: it takes a new id, so no set lists it, and the rules that existed do the rest.
+One rule is new. If both listed disks are gone, as when a pair is moved, the longer copy takes its former id back.
+
+A snapshot of the whole device, or a copy that is written over the files in place, still looks like the disk itself. That is [a stated bias](../docs/reference/edge-cases.md). The price of the fix: moving the data of a member that is alone in its set takes `accept-loss`.
+
+## Damage
+
+The feed cut from the standby whatever the active member's directory lacked, so damage spread at every handover and new link. A member that returned with a damaged segment of the right length was also listed as in sync.
+
+- The feed now cuts by what the log *should* hold. A damaged checkpoint is not taken either.
+- A member that starts reads its whole log, unless it is alone. If that or its checkpoint is damaged, it is another disk, as a copy is, and so waits for its partner.
+- Either member asks the other for the frames of a hole, and writes them in place. It does so before it recovers or follows, and from then on with half a hundredth of a core.
+
+Counting a log as only as long as its intact start would have needed no new message. It fails when both logs are damaged, since the loser's good segments are cut away.
+The first patches were a segment's intact *start*. The outside check damaged both copies of one segment at different places, and a batch was lost that one of them had. Patches are now single frames.
+
+## A disk that is lost beside a restore
+
+The lost part of the store may have made the lost disk the only one, and no node that is left can tell. Coordinators could save each set before they announce it, but that proves something only if every one of them keeps its disk.
+Waiting brings nothing back, though, once the member has spoken from another disk. So the survivor goes on under a new log id, and reports lost input, as a lone site with an empty disk does. It takes records and pages. It is UNCERTAIN for a window, or until `accept-loss`.
+
+Of 100 seeds of `sim --pairs --restores`, none stays down. Seed 9 takes this way. It failed until the simulator excused the new id and the doubt, which it does only in a run with both faults.
+
+## A member that hears and is not heard
+
+The standby used to ask whether its partner had *heard* the leader's call. What matters is whether the leader hears the partner. Now both answer a call, to that coordinator alone, and the leader makes the standby active if only its answer has come for 350 ms.
+Both answers wait in the same queue, so an overloaded leader replaces nobody. The members' comparison of calls is deleted, and a probe of a pair costs two small messages more.
+
+Going by an unanswered probe would have cost no message, but a member that is busy with a million keys would be replaced for it. Of 400 seeds of `sim --pairs`, none is wrong or late, where 7 were late.
+
+## The outside check, again
+
+It has five more faults, which the author of the pair added: a full disk, damage at one member and at both, an old copy while the partner is down, and a restore of etcd that a failover follows. These runs are of development builds, on three cores beside compilers.
+
+| Build | Faults | Answers | Complaints |
+|---|--:|--:|---|
+| just before `90d656df` | 40 | 93,432 | One clean stop of an active member held up input for 0.69 s |
+| `90d656df`, in two runs at once | 46 | 119,748 | Input stopped for 0.80 s, 10 s after a standby's clean stop. All three pairs of that run had the gap at the same instant, and no link timed out, so it seems to have been the check's own process |
+
+Every record counted once, every cut was true, and `audit` matched at both members. After a single fault no status was UNCERTAIN, the crossing took at most 1.70 s, and input stopped for at most 1.05 s. A full disk stopped it for at most 0.26 s.
+
+The other four clean stops of an active member took 0.14 to 0.20 s. In the slow one, the new set came 0.62 s after the signal. A handover waits in turn for the requests, the writer, the last files and a commit, over a round trip of up to 160 ms there.
+Which of them was slow is not known. Asking for the lead as soon as the requests have ended would overlap the last three, and has not been tried.
+
+## Becoming a pair
+
+A lone site still restarts once, to take its flags. Under 500 records every 5 ms, that held up input for 0.04 to 0.05 s in three runs, and both members were in sync after 0.07 s. With a million keys it is [a restart](quick-restart.md), of 0.5 to 1.4 s.
+Taking the flags from a file at a signal would keep the port open, but the engine has to be opened again with a mirror, so input would wait as long. That was not built. The restart was made shorter instead.
+
+## Races in the tests
+
+- A cut between the members was expected to leave the active one alone. Both time out within one beat of each other, which is all the lead that it has. Either may now go on.
+- A backup was copied before its process had stopped, so a draft could vanish under `cp`.
+- Input may flow because a stalled standby has just been dropped. The tests then emptied the only disk in the set.
+- A request that was meant to be refused could be logged first. And the first refusal may have other words than the later ones.
+
+Each test of `pairs::` then passed ten runs of ten, all at once on three cores beside a sweep.
+
 ## What is left
 
-Never run on real processes: a restore of the store beside a pair, and a disk that is full or hangs. Only the simulator has those faults.
+A disk that hangs has never been tried on real processes, and neither have two machines.
 
-- A member that starts on an old disk while its partner is down is caught only by the position that the site last reported.
-- Damage in the middle of the active member's log is copied over the standby's good copy, and nothing reads the standby's closed segments again for rot.
+- A clean stop can take over 0.5 s on a starved machine that is far from the coordinators.
+- A member that is alone in its set, and starts on a damaged log while its partner is down, reports the loss. The partner's good copy does not undo that later.
 - A member must reach the leader itself. No replica relays what it asks.
+- After a restore, a member that dies before the new store has heard from both stops the pair until it is back.
 - If a store is restored while no member serves, and no coordinator notices, the pair cannot change its members.
 - A standby that is ahead after both have lost power answers 503 until a coordinator leads.
 - Over a round trip of 200 ms to the leader, a failover for a pause may outlast the deadline of a cut.
 - A calm member's channel to a coordinator that has lost power is found dead only when it next asks, or after 230 s. Until then it hears none of that one's calls.
-- Turning a lone site into a pair restarts its process once.
