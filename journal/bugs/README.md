@@ -28,7 +28,6 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](key-that-found-room-waits-out-its-for.md)
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
-- [A keyed sum resolves without a dead site's part](keyed-sum-resolves-without-a-dead-sites-part.md)
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [Under packet loss, a large fleet has more late changes than the 1% that may be](large-fleets-are-late-under-loss.md)
@@ -72,6 +71,7 @@ A name such as `bad_sector_stops_site`, given as a bug's reproduction or with ho
 
 ## Fixed
 
+- [A keyed sum resolves without a dead site's part](keyed-sum-resolves-without-a-dead-sites-part.md)
 - [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
 - [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
 - [After a restore, a page that had opened since the backup resolved while its failure went on](forgotten-page-resolves-on-a-safe-that-lacks-input.md)

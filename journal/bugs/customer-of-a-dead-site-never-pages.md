@@ -22,3 +22,5 @@ a row gives a name, but not which sites had the key, and a row that no site has 
 **Test.** `a_customer_whose_only_site_dies_pages`, the four `a_customer_pages_whose_site_…`, `a_customer_pages_whose_only_site_is_lost_together_with_the_leader` and `a_customer_whose_only_site_restarts_pages_nobody`.
 
 **Cost.** Those names travel once for each leader and edit: 2 to 4 kB for a site with 800 short ones. Each such key has an UNCERTAIN of its own while its site is away.
+
+[Later](../pages-after-the-rules.md), the leader came to name the keys of large sites too, and those that over four sites have. Only the bound of 10,000 names is left, and the room in the store. The test is `a_customer_pages_whose_only_site_dies_with_over_a_thousand_keys`. No test has over four sites.

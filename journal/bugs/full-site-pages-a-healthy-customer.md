@@ -30,3 +30,5 @@ The seeds 1 to 3 of the check now give no false page, of 605.
 - The site cannot list the keys that it has turned away. Every failing customer that has no records there would otherwise be late.
 - It is a total that only negative records could take back, or a low total that is over 16 short after two rounds.
 - Over 1,024 of its records wait at a site whose busy keys have raised the bar for room. A tester of the core saw a page of 2 s, with 10,000 (`full-site-pages-a-key-with-many-waiting-records`). No fix was tried.
+
+[Waiting for a site that cannot list its keys](../pages-after-the-rules.md#what-failed) was then tried. It mended the second case, and a failing customer paged after 11 s.

@@ -27,3 +27,5 @@ In the plan `8800504018-still`, which is expected to fail, a missing site return
 It could explain a crossing that the first finding without it already shows. But a key that fails just as a site leaves would then page two minutes late, and the rules already miss more failures than b222729a did. That was not built.
 
 Nine plans of pages that were expected to fail, this file's `12-still` among them, pass under 30 timings each and have lost their marks. `--unmark` asks for 300, for which there was no time.
+
+[A narrower form of that](../pages-after-the-rules.md#what-failed) was built later. The plan passed, and true pages were lost, so it was taken out again.
