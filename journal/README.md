@@ -123,7 +123,7 @@ Older entries use the names that the code had then:
 | [the stricter checker](review-of-the-stricter-checker.md), [three changes to tests](review-of-three-changes-to-tests.md), [chance failures](tests-that-failed-by-chance.md) | Reviews of tests that were changed |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, the upgrade, and what CI tests of them |
-| [a review of the black-box judges](review-of-the-black-box-judges.md) | Six changes, and why each is sound |
+| [a review of the black-box judges](review-of-the-black-box-judges.md) | Nine changes, and why each is sound |
 | [what earlier releases changed](changes-of-earlier-releases.md) | The lists that the changelog no longer holds |
 | [earlier figures](earlier-figures.md), [relays](relays.md) | What the page of performance no longer holds, and 100,000 sites on paper |
 | [a fair push](fair-push.md) | The rival gets a range coder, and our lead in bytes shrinks by more than half |
