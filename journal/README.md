@@ -121,6 +121,7 @@ Older entries use the names that the code had then:
 | [every promise](outside-check-of-every-promise.md), [testers](testers.md), [attacks on the edge](attacks-on-the-edge.md), [variants](variants-of-the-fixed-bugs.md) | Earlier checks from outside, and attacks on the fixes that came of them |
 | [sweeps after the fixes](sweeps-after-the-fixes.md), [their cost](cost-of-the-fixes.md) | What those fixes mended, and the traffic before and after |
 | [the stricter checker](review-of-the-stricter-checker.md), [three changes to tests](review-of-three-changes-to-tests.md), [chance failures](tests-that-failed-by-chance.md) | Reviews of tests that were changed |
+| [the black-box checks' chance failures](black-box-judges-that-failed-by-chance.md), [tests changed after a1867fe9](review-of-tests-changed-after-a1867fe9.md) | 87 runs traced, a second reading, and a stricter checker of keys |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, the upgrade, and what CI tests of them |
 | [a review of the black-box judges](review-of-the-black-box-judges.md) | Nine changes, and why each is sound |

@@ -56,8 +56,7 @@ Counts stayed exact through 40 kills and pauses with rotations, backlogs paged n
 | Connectors | About 4,300 lines, for 3,487 |
 | Takeovers | [At the target](where-the-time-goes.md) a rule had no answer for 8.3 s. Settled keys go unanswered in a large storm. The row 26 has had no fix |
 
-Some changed tests have had no second reader: the checker's new excuses for sources, `holds.rs` and `findings.rs`, the clause of `checks/unseen.py` for a site that was itself failing, the dashboard's tests, and `a_leader_with_no_pause_between_its_rounds_still_gives_a_storm_floors`.
-Two planted bugs about keys are no longer caught.
+The changed tests that had no second reader [have had one since](review-of-tests-changed-after-a1867fe9.md), and [the planted bugs about keys](planted-bugs.md#after-the-five-redesigns) are caught again.
 
 ## Failures of the whole suite
 
@@ -66,6 +65,7 @@ On 5525b31d, `a_page_that_waits_for_a_site_is_listed_and_excusing_that_site_says
 
 At a1867fe9 `checks/promises.py --short` failed in two of four runs, beside other work.
 In one, a key's page was held for a site that had been dead for 8.5 s, 0.3 s after its return, and `checks/unseen.py` found no rule for that. In the other, a regional keyed rule's own finding said that it was across, and the judge of its groups disagreed.
+[The first was the judge's fault, and the second the product's](black-box-judges-that-failed-by-chance.md).
 
 ## Wrong guesses
 

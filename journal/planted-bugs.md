@@ -34,5 +34,10 @@ in `each_of_two_cuts_that_complete_together_is_published`, one site's answers fo
 Three entries were no longer whole expressions of the right type. All bugs go into one build, so none could be tried, and `--check` did not notice, since it compiles nothing.
 With those mended, 36 of 43 were caught. Two more failed their tests for a new reason that is as good, and two had to be aimed at the new machine for pages. That makes 40.
 
-Three still pass their tests: `an-open-key-does-not-limit-how-long-a-status-is-served`, `a-key-that-is-given-up-counts-as-settled` and `a-partial-finding-fires-a-keyed-rule`.
-Whether those lines have a second guard now, or the tests no longer reach them, was not traced.
+Three about keys still passed their tests, since each line had gained a second guard. All three are caught again, which was shown by switching each on in the stories, and not by a run of the whole script.
+
+| Bug | Why it escaped | Now |
+|---|---|---|
+| An open key does not limit how long a status is served | The prover no longer closes a round while such a key is open, so the last round's limit holds. About 650 random stories gave the same answers with the bug as without | It is `a-round-closes-although-a-key-is-open`, with the same story. **The kernel's own line has no test that needs it** |
+| A key that is given up counts as settled | Its story passes for some other guard, which was not traced | A story in which a bound is raised catches it |
+| A partial finding fires a keyed rule | The round's and the cut's own flaws still kept the rule UNCERTAIN | It drops those too, and has a story of its own |
