@@ -38,6 +38,7 @@ With 60 sites, 8,000 customers and a factor of 50, two seeds gave 2.00 and 2.07 
 | **One route first, if over 32 sites are late at once** | Built. So many are more likely slow than cut off. A site that leaves that probe unanswered is asked on every route 350 ms later, well within its 1.4 s |
 
 Every route is still taken at once in a term's first 3 s, for a cut that may fire an alert, and where the lease is near its end. A fleet of up to 32 sites is seldom a crowd, so the saved plans of partitions say little about the new case.
+So we played 13 plans of 80 sites that all speak in each beat, with 1% loss. The leader is cut off from every site for 12 s, at 13 phases of the beat, and a key crosses 0.1 s later. All kept their promises. They are not among the saved plans.
 
 ## Steps
 
@@ -48,3 +49,34 @@ The list of present sites is compared as a whole. A standby that was level at th
 
 **What is left.** The check of leases still goes through all sites every 30 ms, and the read lease every 100 ms. While a round waits for replies, each step still seats the panel anew.
 When most streams are marked, each is looked up in a tree, which was a fifth of a test build's time in a cold start of 8,000 sites. A vector would mend that. Statements are still decoded within the step, by the workers, and nothing was moved off the driver.
+
+## On real processes
+
+`b222729a` and `209cc6ee` ran alternately, three times each, on an otherwise idle machine with 32 cores. All runs have the target's rules, with the windows cut to 20 s or less.
+The later commit holds many other changes too, so no difference below belongs to one change. Every run is listed.
+
+| | `b222729a` | `209cc6ee` |
+|---|--:|--:|
+| 8,000 stand-in sites and 10 customers: the coordinator's cores | 0.81, 0.88, 0.93 | 0.59, 0.61, 0.68 |
+| … its memory, in MiB | 1,781, 1,677, 1,771 | 1,892, 1,891, 1,887 |
+| 800 real sites, 30,000 customers, distant coordinators and 1% loss, calm for 27 s: the leader's cores | 0.64, 0.66, 0.62 | 0.57, 0.61, 0.59 |
+| … messages for each site and second | 2.00, 1.96, 1.96 | **2.11, 2.04, 2.12** |
+| … bytes | 287, 283, 284 | 290, 288, 291 |
+
+The first two rows come from each commit's own `bench-leader`, and only the later one has stand-ins that keep keys and polls every rule. The time of a single step was not measured. No answer was judged in the runs of 800 sites.
+
+**Messages rose by 8% at the median, where the backtest had them fall by 8%.** The cause was not traced, and we know of nothing that it bought. This leader is far less busy than the backtest's, so it may have had few probes to save.
+The next step is to count the kinds of message in this run, before and after the changes of this page and of [a busy leader](a-busy-leader.md).
+
+**4,000 sites do not keep their promises yet.** These are three runs of `bench-leader --sites 4000 --coordinators 3 --rate 300 --duration 45s` at `209cc6ee`, with 100,000 customers. The leader and etcd's are killed as the fleet's rule crosses.
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| The alert's delay, in s | 1.6 | 1.4 | 1.7 |
+| The longest silence of any rule, in s | 5.0 | 3.9 | 4.6 |
+| The most healthy sites called missing | 33 | 2 | 0 |
+| Changes to UNCERTAIN | 298 | 299 | 0 |
+| The stand-ins' own worst lateness, in s | 1.6 | 1.5 | 1.3 |
+
+The first two fail the benchmark's own check. In just those, the stand-ins were later than the 1.4 s that a site has to answer, so the fault may be theirs. That was not established.
+In every run the longest silences are those of `error-rate` and `customer-degraded`, at about twice most other rules'.
