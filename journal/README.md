@@ -118,6 +118,7 @@ Older entries use the names that the code had then:
 | [fixes after f9bd6531](fixes-after-f9bd6531.md), [their changes to tests](review-of-tests-changed-after-f9bd6531.md) | The same, with every run at 800 real sites |
 | [fixes after eda14fda](fixes-after-eda14fda.md), [their changes to tests](review-of-tests-changed-after-eda14fda.md) | The same, with the latest record against the promises |
 | [first fixes after ff81bee6](first-fixes-after-ff81bee6.md), [their changes to tests](review-of-tests-changed-after-ff81bee6.md) | What was run on them, what was undone, and what is left |
+| [storms and restarts](outside-check-of-storms-and-restarts.md), from outside | A rolling upgrade in storms, pairs with two bad disks, fresh seeds, and what the changed tests no longer cover |
 | [every promise](outside-check-of-every-promise.md), [testers](testers.md), [attacks on the edge](attacks-on-the-edge.md), [variants](variants-of-the-fixed-bugs.md) | Earlier checks from outside, and attacks on the fixes that came of them |
 | [sweeps after the fixes](sweeps-after-the-fixes.md), [their cost](cost-of-the-fixes.md) | What those fixes mended, and the traffic before and after |
 | [the stricter checker](review-of-the-stricter-checker.md), [three changes to tests](review-of-three-changes-to-tests.md), [chance failures](tests-that-failed-by-chance.md) | Reviews of tests that were changed |
