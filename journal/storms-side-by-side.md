@@ -22,7 +22,7 @@ Every key passes through about ten stages, so columns in one of them would have 
 |---|---|---|
 | Workers survey, judge and publish keys side by side. The driver only keeps the indexes | `cd374bcd` | The time to the first decision |
 | Over 32,768 changes are published in the order of the store's tables | `cd374bcd` | A commit touches a few leaves |
-| A direction is split by a search, and not by sorting it for each piece | `cd374bcd` | The steps that direct |
+| A direction is split by a search, and not by copying all of it for each piece | `cd374bcd` | The steps that direct |
 | A site sends a large update in parts, none of which counts until the last | `ceaa1bae` | A cold start's steps, and a mirror that keeps up with a storm |
 | A snapshot has each statement once, and up to 524,288 of them | `ceaa1bae` | A mirror fills with under 15 bytes a statement, by calculation 2.7 times fewer |
 | A new leader stores nothing of calm keys that were only UNCERTAIN for a missing site | `ceaa1bae` | A takeover with a backlog |
