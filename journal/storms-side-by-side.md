@@ -51,6 +51,12 @@ The changes were timed by commit at best, and not one by one. Each row of the ta
 
 At the takeover all four streams went on from the mirror, where none had, and no change was stored again. The longer silence in a recovery was not traced.
 
+**At `97c7e40c`**, which has other changes to the leader too, each of these ran once on 32 cores:
+
+- The million keys were out after **13.1 s**, and a new key after 6.3 s. The first was decided 6.7 s after the cut, and the last 6.2 s later. That run was ended before its check of every key.
+- With `--keys 300000 --kill-in-storm`, a new key was at both receivers after **2.8 s**, and the last key in the stream after 4.7 s. No key was wrong.
+- A standby that was killed had 95% of 1.6 million statements from 16 sites again after **2.0 s**, its start included. That is 760,000 a second, with no delay between the processes.
+
 **A cold start.** In `a_cold_start_takes_no_more_in_one_step_for_ten_times_the_keys`, ten times the keys took ten times the statements in one step, and now take under twice as many.
 
 **Memory hardly moved.** This tape was made and played once with each build, the newer one a test build. The leader's peak went from 205 to 201 MiB, its longest step from 64 to 45 ms, and the traffic stayed the same.
