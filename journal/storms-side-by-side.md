@@ -57,6 +57,9 @@ At the takeover all four streams went on from the mirror, where none had, and no
 - With `--keys 300000 --kill-in-storm`, a new key was at both receivers after **2.8 s**, and the last key in the stream after 4.7 s. No key was wrong.
 - A standby that was killed had 95% of 1.6 million statements from 16 sites again after **2.0 s**, its start included. That is 760,000 a second, with no delay between the processes.
 
+That commit alone was then timed against its parent, with only the storm of a million keys and no check of their values, twice each. The first key was in the stream after 6.9 and 6.9 s, against 9.1 and 8.1.
+The last was after **10.7 and 10.2 s**, against 15.3 and 11.4. So runs of one build differ by 3 s or more, which was not traced.
+
 **A cold start.** In `a_cold_start_takes_no_more_in_one_step_for_ten_times_the_keys`, ten times the keys took ten times the statements in one step, and now take under twice as many.
 
 **Memory hardly moved.** This tape was made and played once with each build, the newer one a test build. The leader's peak went from 205 to 201 MiB, its longest step from 64 to 45 ms, and the traffic stayed the same.
