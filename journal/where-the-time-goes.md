@@ -87,3 +87,8 @@ These touch different files, and each has a measure that needs no more than one 
 | A validity for each rule in the view, a handover that outlasts a reopened round, and earlier releases (3, 4) | `leader/view.rs`, `leader/handover.rs`, `policy/ledger` | The longest gap in a takeover. It needs the model check |
 
 One more person should own the runs, and ask for coordinators of the slower kind. A run takes about 20 minutes and 120 core-hours, and its report 3 minutes on 32 cores.
+
+## The next question
+
+Since that run, each rule has its own end in the read lease, a handover is kept, steps look only at streams that changed, a crowd is probed on one route, and updates and snapshots come in parts.
+Each was measured with at most 100 real sites. Do they close the gaps of a takeover at the target, and does a leader's power loss or a rolling restart of sites break a promise there? It takes the same 164 hosts.
