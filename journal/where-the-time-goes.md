@@ -1,5 +1,7 @@
 # Where the time goes at the target
 
+The latest table is that of [the third run](where-the-time-goes-after-the-mends.md). This entry has the first two.
+
 **The question.** With a million customers under ten rules at 800 sites, what does each phase wait for, and which sites finish last?
 And do [statuses that outlast a takeover](statuses-across-terms.md), which had run with no more than 48 sites, keep every rule answered there?
 
@@ -92,3 +94,4 @@ One more person should own the runs, and ask for coordinators of the slower kind
 
 Since that run, each rule has its own end in the read lease, a handover is kept, steps look only at streams that changed, a crowd is probed on one route, and updates and snapshots come in parts.
 Each was measured with at most 100 real sites. Do they close the gaps of a takeover at the target, and does a leader's power loss or a rolling restart of sites break a promise there? It takes the same 164 hosts.
+[The third run](where-the-time-goes-after-the-mends.md) answers that.

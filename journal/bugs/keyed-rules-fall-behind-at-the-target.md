@@ -10,7 +10,8 @@ and [one that is overloaded now pages and catches up](../holding-the-sites.md). 
 - **A takeover with no mirror** has sites restate 55 million statements there. One by a standby with a quarter of a mirror [began a collapse](../where-the-time-goes.md#what-the-first-run-showed).
 - **A wait starts late if it began at a tick that sites no longer have.** With the 3 s deadline that takes a round of over 4.5 s. Its page or its recovery is as much late. The old status [is no longer served meanwhile](late-wait-is-served-too-long.md).
 - **A site that returns during a round of over 45 s** no longer has its tick, so that round decides nothing. With the 3 s deadline, 4.5 s are enough.
-- **A site that dies** holds up a round with the 3 s deadline for 1.4 s. If a step follows, the rule has no status for a moment.
+- **A site that dies** holds up a round with the 3 s deadline for 1.4 s. If a step follows, the rule has no status for a moment. In [a rolling restart at the target](../where-the-time-goes-after-the-mends.md#what-stands-in-the-way-now) that came to 41 s of 85.
+- **A new leader gives up healthy sites** that owe only the first update of the rule with the 3 s deadline, and so drops every handed-over status. That happened in two of that run's three takeovers.
 
 **The tests.** `a_slow_rule_is_served_while_the_keys_of_a_storm_are_being_cut` now passes, and `a_slow_rule_in_an_endless_round_is_served_only_until_a_key_can_be_due_to_change` holds it to its deadline.
 `a_key_that_goes_on_firing_is_served_while_the_keys_of_a_storm_are_being_cut` passes too. The other stories in `late_rounds.rs` are of the mended causes.
