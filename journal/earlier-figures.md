@@ -202,3 +202,24 @@ These are for rules over the whole fleet, on real processes and builds from befo
 | … with 10,000 sites | 0.20 cores, 191 MiB | 2 cores |
 | Against Prometheus, with 800 sites and 64 rules | 1/42 of its bytes, and 1/41 of its cores. With a window of one minute, **1/5.8** of its bytes | 1/40 and 1/20 |
 | Against the backtest, less its cold start | The same traffic within 3% | |
+
+## A storm of keys at b123c156
+
+    python3 checks/mass_change.py NEW_FOLDER        # and with --kill-in-storm, --keys N, --restart-in-storm
+
+Real processes with four sites, on 11 cores, at `b123c156`, in three runs. Every key was right. [The journal](storm-timeline.md) has where the time goes.
+
+| Keys that cross at once | 100,000 | With the leader killed meanwhile | 700,000 | 1,000,000 | Target |
+|---|--:|--:|--:|--:|---|
+| the last is in the event stream after | 2.2 to 2.8 s | 3.2 to 4.6 s | 10, 11 s | 16 s | 3, 5 and 60 s |
+| their rule does not answer for | 0.1 to 0.6 s, with no 503 | 1.4 to 2.1 s | 6.4, 6.7 s | 13 s | no 503 at 100,000 |
+| another rule does not answer for | 0.1 s | 0.1 s | 0.1 s | 0.2 s | |
+| its page takes | 0.2 to 0.5 s | 0.5 s | 0.3 s | 0.4 s | 3 s |
+| that of a new key of the same rule | 0.8 to 0.9 s | 1.8 s, or **3.9 and 4.3 s** | **3.5, 3.9 s** | **6.7, 7.1 s** | 3 s |
+| plain and keyed rules answer after all coordinators restart | 1.3, 1.6 s | 1.3, 1.5 s | 1.9, 3.9 s | 3.0, 5.6 s | 3 and 15 s |
+| … while every key fires | | | | 2.7, 14.8 s | 3 and 15 s |
+| … just as every key crosses | | | | 2.3, **21 s** | 3 and 15 s |
+
+- The last two columns leave out a run in which the host withheld processor time. Its storms took **39 and 44 s**, and another rule did not answer for **6.6 s**.
+- The 100,000 were in the stream 1.5 to 1.9 s after the sites had checked them, so a crossing just after a check can be **0.3 s late**. On four busy cores that took 2.0 to 2.4 s at `2da8082a`, and 6.2 to 7.0 s at `1a9b12ab`.
+- In two of the runs with a kill, the new key queued with the storm. Those times are Alertmanager's, and a webhook that takes 200 pages a second **did not have it after 90 s**. That was before the pager was rewritten, and [such a key is still late](bugs/storm-across-a-failover-is-late.md): among a million on three cores, neither receiver had it after 90 s.

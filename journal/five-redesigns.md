@@ -49,14 +49,17 @@ Counts stayed exact through 40 kills and pauses with rotations, backlogs paged n
 
 ## What is left
 
-| Redesign | Missed |
-|---|---|
-| Sources | A buffered log paged a low total in 2 of 12 runs of the review's script, and a regression is not ruled out. The rows 38, for a ratio, and 103 have had no fix. A site's processor time is up by 14% if every batch is 5 s old. [The later figures](sources.md#where-each-condition-stands) replace these |
-| The nine rules | 8 of 1,274 fresh seeds were wrong, where 5,000 of each kind should have none, and one of those misses a page. Against b222729a there are fewer false, repeated and early pages, but 140 missed for 121, and 95 stuck for 82. For keys the checker mostly accepts either answer. A failure pages up to two minutes late beside a dead site after a restore or an edit, which is only stated as a bias. Nine plans were unmarked after 30 timings, and not 300 |
-| Connectors | About 4,300 lines, for 3,487 |
-| Takeovers | [At the target](where-the-time-goes.md) a rule had no answer for 8.3 s. Settled keys go unanswered in a large storm. The row 26 has had no fix |
+The whole suite and both black-box checks passed at ce1326cf, in 26 minutes. Of the review's 232 scripts, 230 were closed there. The other two are the cases of `restore_resolves_a_firing_page`, which fail by design.
 
-The changed tests that had no second reader [have had one since](review-of-tests-changed-after-a1867fe9.md), and [the planted bugs about keys](planted-bugs.md#after-the-five-redesigns) are caught again.
+| Work | Missed |
+|---|---|
+| [Sources and connectors](sources.md#where-each-condition-stands) | 4,309 lines, for 3,487 |
+| [The nine rules](pages-after-the-rules.md) | 2 of 630 fresh seeds were wrong, and [8 of 1,756 more](outside-check-of-storms-and-restarts.md) wrong or late. On 180 plans there were 8 false pages for b222729a's 5, and 29 stuck for 22. For keys the checker mostly accepts either answer |
+| [Restores and the pager](pager-cells.md) | 7,847 lines, for 7,500. A new key in a takeover among a million takes over 6 s |
+| [Takeovers](where-the-time-goes-after-the-mends.md) | At the target a rule had no answer for 7.7 s, and 31 healthy sites were called missing. The row 26 has had no fix |
+| [Traffic and scale](fewer-probes-and-scans.md) | 4.7 messages at the target, for 2.0. At 30,000 customers they have risen by 8%. With 4,000 sites, two takeovers of three broke promises |
+| [Pairs](outside-check-of-storms-and-restarts.md) | Two faults that each take two bad disks. A lone site restarts to become a pair |
+| [Queries](queries.md) | A top 10 from the logs takes 3.6 to 5.4 s. Acknowledgements under queries are not measured, and the simulator draws no query |
 
 ## Failures of the whole suite
 
