@@ -112,8 +112,8 @@ impl Replica {
     /// Reads what the read lease covers at this instant. Another replica may know of later changes.
     pub fn read_local<T>(&self, read: impl FnOnce(&Leased) -> T) -> Option<T> {
         let view = self.driver.last_step.borrow().view.clone()?;
-        let copy = self.store.copy();
-        Leased::new(&view, &copy, now().unix_ms).map(|leased| read(&leased))
+        let (copy, unix_ms) = (self.store.copy(), now().unix_ms);
+        Leased::new(&*view.at(unix_ms)?, &copy, unix_ms).map(|leased| read(&leased))
     }
 
     /// Reads what is no older than anything that any replica served before this call. Waits briefly for that,

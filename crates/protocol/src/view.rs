@@ -1,5 +1,7 @@
 //! What the leader knows between changes. None of it is durable.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::timing::{MAX_SKEW_MS, READ_LEASE_MS};
@@ -15,7 +17,8 @@ pub struct View {
     /// The last committed change. A replica whose copy of the store is older cannot serve statuses.
     /// It is of an earlier term while this one has had no change.
     pub epoch: Epoch,
-    /// The read lease holds until this instant, which is never after a site's lease that it rests on.
+    /// The read lease holds until this instant, which is never after a site's lease that it rests on. Some rules
+    /// may [outlast it](Self::at).
     pub until_unix_ms: u64,
     /// The sites that are missing now.
     pub missing: Vec<SiteId>,
@@ -26,6 +29,17 @@ pub struct View {
 }
 
 impl View {
+    /// What is left of it at an instant of the fleet's time, without the rules that have lapsed.
+    pub fn at(self: &Arc<Self>, unix_ms: u64) -> Option<Arc<Self>> {
+        let Some(past_ms) = unix_ms.checked_sub(self.until_unix_ms) else { return Some(self.clone()) };
+        let more_ms = self.rules.iter().map(|rule| rule.extra_ms).filter(|ms| *ms > past_ms).min()?;
+        let mut rest = Self::clone(self);
+        rest.rules.retain(|rule| rule.extra_ms > past_ms);
+        rest.rules.iter_mut().for_each(|rule| rule.extra_ms -= more_ms);
+        rest.until_unix_ms = rest.until_unix_ms.saturating_add(more_ms);
+        Some(Arc::new(rest))
+    }
+
     /// Whether the leader certainly gave this lease after an instant of the fleet's time.
     ///
     /// Its epoch is then at least that of every change that the leader had sent to the store by that instant. A store
@@ -101,6 +115,8 @@ pub struct RuleView {
     pub unconfirmed: bool,
     /// What lets the next leader go on serving a keyed rule's statuses while it takes its first round.
     pub handover: Option<Handover>,
+    /// For how long it may be served after the end of its view, which comes as the first rule lapses.
+    pub extra_ms: u64,
 }
 
 /// For how long a rule's stored statuses are right, whatever reports the leader has yet to read.

@@ -1,7 +1,8 @@
 //! Keyed rules' statuses outlast a takeover. docs/safety.md gives the argument.
 //!
 //! A leader says in its view until when each rule's statuses are right whatever it has yet to read, and in which
-//! circumstances. The next one serves them until then, for as long as it finds the same circumstances by itself.
+//! circumstances. The next one can serve them until then, for as long as it finds the same circumstances by itself. It does
+//! so whenever it has none of its own, which may be again after its first round.
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,10 +32,11 @@ struct Inherited {
 }
 
 impl Handovers {
-    /// The last leader's view of the rule, and for how much longer it may be served.
-    pub fn inherited(&self, now: Now) -> Option<(RuleView, u64)> {
-        let inherited = self.inherited.as_ref().filter(|it| it.is_confirmed)?;
-        Some((inherited.view.clone(), inherited.until_ms.checked_sub(now.steady_ms)?))
+    /// The last leader's view of the rule, and until when on the steady clock it may be served.
+    pub fn inherited(&self, now: Now) -> Option<(&RuleView, u64)> {
+        let inherited =
+            self.inherited.as_ref().filter(|it| it.is_confirmed && now.steady_ms < it.until_ms)?;
+        Some((&inherited.view, inherited.until_ms))
     }
 
     /// The handover for statuses that this leader may serve until `until_unix_ms`. The publisher gives it its epoch.
@@ -115,11 +117,7 @@ impl Leader {
             let awaits_sites = !was_confirmed
                 && monitors().any(|(_, scope)| sites[scope].is_none())
                 && !monitors().any(|(monitor, _)| monitor.has_begun());
-            let is_replaced =
-                running.monitored.iter().map(Monitored::monitor).all(|it| it.validity().is_some())
-                    && running.own.as_ref().is_some_and(|own| own.has_status());
-            if is_replaced || now.steady_ms >= inherited.until_ms || !(inherited.is_confirmed || awaits_sites)
-            {
+            if now.steady_ms >= inherited.until_ms || !(inherited.is_confirmed || awaits_sites) {
                 running.handovers.inherited = None;
             } else if inherited.is_confirmed && !was_confirmed {
                 self.publisher.grant_soon();

@@ -31,7 +31,8 @@ impl Leader {
             excluded: scope.excluded.clone(),
             ..RuleView::default()
         };
-        let snapshot = Snapshot { rules: vec![rule], valid_until_ms, ..Snapshot::default() };
+        let snapshot =
+            Snapshot { rules: vec![(rule, valid_until_ms)], valid_until_ms, ..Snapshot::default() };
         let view = self.publisher.lease_key(now, id, snapshot)?;
         Some(KeyLease { view, is_certain: scope.missing.is_empty(), is_across })
     }

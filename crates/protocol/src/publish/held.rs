@@ -9,24 +9,21 @@ use crate::{Now, Term, View};
 #[derive(Clone, Debug)]
 pub(crate) struct HeldLease {
     view: Arc<View>,
-    /// When it came, and when it ends, on the steady clock.
+    /// When it came, on the steady clock.
     received_ms: u64,
-    until_ms: u64,
     sent_unix_ms: u64,
 }
 
 impl HeldLease {
     /// A lease that came in a heartbeat which the leader sent at `sent_unix_ms`.
     pub fn new(now: Now, sent_unix_ms: u64, view: Arc<View>) -> Self {
-        let until_ms = now.steady_ms + view.until_unix_ms.saturating_sub(sent_unix_ms);
-        Self { view, received_ms: now.steady_ms, until_ms, sent_unix_ms }
+        Self { view, received_ms: now.steady_ms, sent_unix_ms }
     }
 
-    /// The view, if it is of `term` and holds by both clocks: the wall clock may be behind the leader's, and the
+    /// The view, if it is of `term`, as far as it holds by both clocks: the wall clock may be behind the leader's, and the
     /// heartbeat may have been slow.
     pub fn view(&self, now: Now, term: Term) -> Option<Arc<View>> {
-        let holds = now.steady_ms < self.until_ms && now.unix_ms < self.view.until_unix_ms;
-        (holds && self.view.term == term).then(|| self.view.clone())
+        self.view.at(self.leaders_unix_ms(now)).filter(|view| view.term == term)
     }
 
     /// The view, if it is recent enough to tell a new leader which sites not to wait for.

@@ -1,11 +1,11 @@
 //! A keyed rule's statuses outlast a takeover. No standby has a mirror here, and large reports take seconds, so a new
 //! leader hears every site long before it has a round.
 
-use safezone_protocol::{Caveat, Group, LogId};
+use safezone_protocol::{Bounds, Caveat, Group, LogId};
 use safezone_store::json::State;
 
 use crate::floods::{ERRORS, junk};
-use crate::mass_changes::set_errors;
+use crate::mass_changes::{served_through, set_errors};
 use crate::stage::{KEYED_CONFIG, Stage};
 
 const SLOW: &str = "for = '10s'\n";
@@ -58,6 +58,57 @@ fn a_slow_rule_is_served_through_a_takeover_at_any_phase_of_its_rounds() {
         assert!(longest_silence_ms(&answers) <= 200, "no answer for {} ms", longest_silence_ms(&answers));
         assert!(inherited_ms(&answers) >= 900 && answers.last() == Some(&Some((State::Safe, false))));
     }
+}
+
+/// The rule has no status of its own while one region has news and the keys of the other are half judged.
+#[test]
+fn an_inherited_status_is_served_again_when_the_new_leader_has_lost_its_own() {
+    let config =
+        format!("{KEYED_CONFIG}{ERRORS}{SLOW}").replace(r#"["customer"]"#, "['customer', 'site.region']");
+    let mut stage = Stage::with_config(3, &config);
+    stage.set_bounds(Bounds { slice: 4, ..Default::default() });
+    stage.keeps_marks = true;
+    stage.run_to(2.0);
+    stage.edit_fleet(|fleet| {
+        for (site, region) in fleet.sites.iter_mut().zip(["eu", "us", "us"]) {
+            site.labels.insert("region".into(), region.into());
+        }
+    });
+    stage.run_to(ROUND - 1.0);
+    stage.set(0, "acme", [2_000, 1_000]);
+    (0..100).for_each(|nth| stage.set(1, &format!("c{nth}"), [200, 100]));
+    stage.run_to(ROUND + 5.0);
+    kill_the_leader(&mut stage);
+    stage.bulk_delay_ms = 0;
+    stage.run_to(ROUND + 17.9);
+    let is_inherited = |stage: &Stage| stage.read(|leased| Some(leased.rules().next()?.live.is_inherited()));
+    assert_eq!((is_inherited(&stage), stage.has_paged()), (Some(false), false));
+    let answers = Vec::from_iter((0..200).map(|_| {
+        stage.held_up = (!stage.has_paged()).then_some(0);
+        (stage.run(10), is_inherited(&stage)).1
+    }));
+    assert!(!answers.contains(&None), "the rule has no answer");
+    assert!(answers.contains(&Some(true)) && answers.last() == Some(&Some(false)), "{answers:?}");
+}
+
+#[test]
+fn a_slow_rule_whose_changes_are_being_stored_is_served_for_longer_than_another_rule_could_be() {
+    let quick = format!("[[rule]]\nname = 'quick'\nby = ['customer']\n{}", ERRORS.replace("0.05", "0.9"));
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}{SLOW}{quick}"));
+    stage.set_bounds(Bounds { commit_bytes: 10_000, ..Default::default() });
+    stage.run_to(ROUND - 1.0);
+    set_errors(&mut stage, 2_000, 100);
+    stage.run_to(ROUND + 9.0);
+    stage.change_ms = 2;
+    let mut firing = Vec::new();
+    for _ in 0..2_000 {
+        stage.run(10);
+        assert!(served_through(&mut stage, "by-customer").is_some(), "the slow rule has no answer");
+        firing
+            .push(stage.changes.iter().filter(|it| it.status.decision().is_some_and(|it| it.across)).count());
+    }
+    let storing_ms = 10 * firing.iter().filter(|count| (1..2_000).contains(*count)).count();
+    assert!(storing_ms > 3_500 && firing.last() > Some(&2_000), "{storing_ms} ms for {:?}", firing.last());
 }
 
 #[test]

@@ -197,6 +197,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
         mode: Mode::Zone,
         unconfirmed: false,
         handover: None,
+        extra_ms: 0,
     };
     let uncertain = |reason| RuleView {
         reasons: vec![Reason::MissingSites],

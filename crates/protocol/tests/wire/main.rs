@@ -67,6 +67,15 @@ fn the_bytes_of_a_version_never_change() {
     insta::assert_snapshot!(format!("version-{VERSION}"), text);
 }
 
+/// An earlier release skips the extra times, and so serves every rule only until the first lapses.
+#[test]
+fn the_time_for_which_a_rule_outlasts_its_view_is_appended() {
+    let (plain, mut longer) = (examples::heartbeat_with_a_handover(), examples::heartbeat_with_a_handover());
+    let PeerMessage::LeaderHeartbeat { view: Some(view), .. } = &mut longer else { panic!("it has a view") };
+    std::sync::Arc::make_mut(view).rules[1].extra_ms = 450;
+    assert!(send([longer])[0].starts_with(&send([plain])[0]));
+}
+
 #[test]
 fn fields_that_a_later_release_appends_are_skipped_and_spoil_no_later_message() {
     fn check<M: Message + Debug + PartialEq>(messages: Vec<M>) {

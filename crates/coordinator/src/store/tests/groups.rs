@@ -76,6 +76,7 @@ pub fn view_of(stored: &Stored, rules: &[&str]) -> View {
         mode: Mode::Zone,
         unconfirmed: false,
         handover: None,
+        extra_ms: 0,
     };
     View {
         leader: CoordinatorId(0),

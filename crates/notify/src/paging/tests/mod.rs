@@ -227,6 +227,7 @@ impl Story {
             mode: Mode::Zone,
             unconfirmed: self.is_unconfirmed,
             handover: None,
+            extra_ms: 0,
         };
         let view = View {
             lately_excluded: Vec::new(),
