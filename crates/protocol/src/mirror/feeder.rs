@@ -2,7 +2,7 @@
 //!
 //! The leader notes how far each copy has come, and sends a snapshot if the stream's transcript no longer reaches back to there.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::Read;
 
 use super::Record;
@@ -49,6 +49,8 @@ pub(crate) struct Feeder {
     ledgers: Vec<Heading>,
     /// By ledger and site, the standby's copies as they will be after all that has been written.
     copies: Vec<Vec<Progress>>,
+    /// The ledgers of which the last scan left no copy behind. The next need only look at the streams that have grown.
+    level: BTreeSet<usize>,
     lanes: BTreeMap<Lane, Session>,
     /// The lane that sent last.
     turn: Lane,
@@ -88,6 +90,8 @@ struct Lacks {
     /// What brings some streams up to date, and the streams that only a snapshot can.
     records: Vec<(SiteId, Vec<u8>)>,
     outdated: Vec<SiteId>,
+    /// Whether any copy is behind even with those records.
+    is_behind: bool,
 }
 
 impl Lacks {
@@ -95,15 +99,18 @@ impl Lacks {
         (heading, prover): (Heading, &LedgerProver),
         copies: &mut [Progress],
         lanes: &BTreeMap<Lane, Session>,
+        was_level: bool,
     ) -> Self {
         let mut lacks = Self::default();
-        for (site, transcript) in prover.transcripts() {
+        for (site, transcript) in prover.transcripts(was_level) {
             let (lane, Some(copy)) = (Lane::mirroring(site), copies.get_mut(site.index())) else { continue };
             let Some(session) = lanes.get(&lane) else {
                 lacks.unopened.push(lane);
+                lacks.is_behind = true;
                 continue;
             };
             if !session.is_open || copy.mark == transcript.mark() || session.unsent.len() > QUEUED_BYTES {
+                lacks.is_behind |= !session.is_open || copy.mark != transcript.mark();
                 continue;
             }
             let since = |mark| Some(Piece::Entries(mark, transcript.since(mark)?));
@@ -113,7 +120,7 @@ impl Lacks {
                 (copy.mark, copy.outrun_at) = (transcript.mark(), StreamMark::default());
                 lacks.records.push((site, record(heading.id, site, &piece)));
             } else {
-                copy.outrun_at = transcript.mark();
+                (copy.outrun_at, lacks.is_behind) = (transcript.mark(), true);
                 lacks.outdated.extend(prover.is_at_rest(site).then_some(site));
             }
         }
@@ -136,6 +143,7 @@ impl Feeder {
             stepped_ms,
             ledgers,
             copies,
+            level: BTreeSet::new(),
             lanes,
             turn,
             pace,
@@ -148,6 +156,7 @@ impl Feeder {
         match word {
             Word::Holds(marks) if !session.is_open => {
                 session.is_open = true;
+                self.level.clear();
                 let marks = BTreeMap::from_iter(marks.into_iter().map(|(id, site, mark)| ((id, site), mark)));
                 for (heading, copies) in self.ledgers.iter().zip(&mut self.copies) {
                     let all = (0..).map(SiteId).zip(copies);
@@ -158,7 +167,10 @@ impl Feeder {
                 }
             }
             Word::Took(bytes) => session.acked = bytes.clamp(session.acked, session.sent),
-            _ => return drop(self.lanes.remove(&lane)),
+            _ => {
+                self.level.clear();
+                return drop(self.lanes.remove(&lane));
+            }
         }
         while let Some((_, sent)) = session.unanswered.pop_front_if(|(end, _)| *end <= session.acked) {
             self.pace.note_answer(sent, Moment { step: self.step, ms: now.steady_ms });
@@ -176,15 +188,18 @@ impl Feeder {
         if !ledgers.iter().map(|(heading, _)| heading).eq(&self.ledgers) {
             self.ledgers = ledgers.iter().map(|(heading, _)| *heading).collect();
             (self.copies, self.lanes) = (vec![Vec::new(); ledgers.len()], BTreeMap::new());
+            self.level.clear();
         }
-        let found = workers.map(ledgers.iter().zip(&mut self.copies).collect(), |(ledger, copies)| {
+        let all = ledgers.iter().zip(&mut self.copies).enumerate().collect();
+        let found = workers.map(all, |(nth, (ledger, copies))| {
             copies.resize(sites.max(copies.len()), Progress::default());
-            Lacks::of(*ledger, copies, &self.lanes)
+            Lacks::of(*ledger, copies, &self.lanes, self.level.contains(&nth))
         });
+        self.level = (0..found.len()).filter(|nth| !found[*nth].is_behind).collect();
         self.snapshot_debt = self.snapshot_debt.saturating_sub(earned);
         let lane_bytes = self.pace.window() / self.lanes.len().max(1);
         let (mut snapshots, mut planned, mut all_planned) = (Vec::new(), BTreeMap::new(), 0);
-        for (nth, Lacks { unopened, records, outdated }) in found.into_iter().enumerate() {
+        for (nth, Lacks { unopened, records, outdated, .. }) in found.into_iter().enumerate() {
             for lane in unopened {
                 self.lanes.entry(lane).or_insert_with(|| {
                     self.session.1 += 1;
@@ -229,10 +244,14 @@ impl Feeder {
         self.step += u64::from(
             std::mem::replace(&mut self.stepped_ms, now.steady_ms) / STEP_MS < now.steady_ms / STEP_MS,
         );
+        let sessions = self.lanes.len();
         self.lanes.retain(|_, session| {
             let patience = if session.is_open { LOST_STEPS } else { QUIET_STEPS };
             session.unanswered.front().is_none_or(|(_, sent)| self.step < sent.step + patience)
         });
+        if self.lanes.len() < sessions {
+            self.level.clear();
+        }
         let flying = self.lanes.values().map(|session| session.sent - session.acked).sum::<u64>();
         let mut room = self.pace.window().saturating_sub(usize::try_from(flying).unwrap_or(usize::MAX));
         let mut say = |lane: Lane, session: &mut Session, word: Word| {

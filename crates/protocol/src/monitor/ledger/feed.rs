@@ -1,6 +1,6 @@
 //! One site's stream, as the leader sees it: what it has been asked, what it has said, and how far that is in the book.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::copy::StreamCopy;
@@ -15,7 +15,7 @@ use crate::message::ledger::{
     Request, Statement, StreamId, Terms, Update,
 };
 use crate::stream::{Malformed, Stream};
-use crate::{LogId, Now, SiteId, Tick};
+use crate::{LogId, Now, Tick};
 use safezone_rules::GroupKey;
 
 /// Fewer bytes than this take no longer than any message.
@@ -139,16 +139,6 @@ pub(crate) struct Feed {
     credit: usize,
     /// How many directives it has been given.
     directed: usize,
-}
-
-/// Those of some sites, which are in order, for workers to take one each.
-pub(super) fn feeds_of<'a>(
-    feeds: &'a mut BTreeMap<SiteId, Feed>,
-    sites: &[SiteId],
-) -> Vec<(SiteId, &'a mut Feed)> {
-    let Some((first, last)) = sites.first().zip(sites.last()) else { return Vec::new() };
-    let between = feeds.range_mut(first..=last).map(|(site, feed)| (*site, feed));
-    between.filter(|(site, _)| sites.binary_search(site).is_ok()).collect()
 }
 
 impl Line {
@@ -287,6 +277,12 @@ impl Feed {
     pub(super) fn owes_update(&self, tick: Tick) -> bool {
         let Line { terms, heard, .. } = &self.line;
         terms.from <= tick && heard.is_none_or(|(last, again)| last < tick && (again || self.has_more()))
+    }
+
+    /// Whether the round at `tick` needs nothing of it, and it has nothing to be entered or spelt.
+    pub(super) fn is_at_rest(&self, tick: Tick) -> bool {
+        !(self.is_present && (self.owes_update(tick) || self.owes_reply().is_some()))
+            && (self.steps.is_empty() && self.lacks_ids_since().is_none())
     }
 
     /// Whether the book has all that the site says of a tick. It has reported on every tick up to `heard_through`.

@@ -148,7 +148,7 @@ impl LedgerProver {
         let all = successors(Some(*ticks.start()), |tick| Some(*tick + self.cadence.interval));
         let all = all.take_while(|tick| ticks.contains(tick));
         let unheard = Vec::from_iter(all.filter(|tick| before.is_some_and(|before| before < *tick)));
-        for (site, feed) in &mut self.feeds {
+        for (site, feed) in self.feeds.iter_mut() {
             self.orders.post_upkeep(*site);
             for &tick in &unheard {
                 if feed.is_present && feed.terms().from <= tick {

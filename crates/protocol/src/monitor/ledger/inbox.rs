@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 
-use super::feed::{Brought, Feed, feeds_of};
+use super::feed::{Brought, Feed};
 use super::{Book, LedgerMonitor, LedgerProver};
 use crate::message::Report;
 use crate::message::ledger::{Chunk, LedgerReport};
@@ -229,7 +229,7 @@ impl LedgerMonitor {
     pub fn reading_jobs<'a>(&'a mut self, Reading(reading): &'a mut Reading) -> Vec<(usize, Job<'a>)> {
         let LedgerProver { feeds, book, changes_per_step, .. } = &mut self.prover;
         let (book, most) = (&*book, changes_per_step.div_ceil(JOBS_IN_A_SLICE));
-        let feeds = feeds_of(feeds, &Vec::from_iter(reading.iter().map(|(site, ..)| *site)));
+        let feeds = feeds.some_mut(&Vec::from_iter(reading.iter().map(|(site, ..)| *site)));
         let jobs = feeds.into_iter().zip(reading).map(|((_, feed), (_, cost, queue, brought))| {
             (cost.all, Box::new(move || *brought = queue.read(feed, book, most)) as Job<'a>)
         });

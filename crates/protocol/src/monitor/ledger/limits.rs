@@ -128,7 +128,7 @@ impl LedgerProver {
     /// Sites state nothing until they have had this.
     fn begin_limits(&mut self, first: &Arc<Listing>) {
         (self.limits.own, self.limits.in_force) = (first.own.clone(), Some(first.clone()));
-        for (site, feed) in &mut self.feeds {
+        for (site, feed) in self.feeds.iter_mut() {
             feed.open_limits(self.limits.opening());
             self.orders.post_upkeep(*site);
         }
@@ -170,7 +170,7 @@ impl LedgerProver {
             self.limits.advance(listing);
         }
         let mut present = Vec::new();
-        for (site, feed) in &mut self.feeds {
+        for (site, feed) in self.feeds.iter_mut() {
             feed.oldest_edition = self.limits.oldest();
             present.extend(feed.is_present.then_some(*site));
         }

@@ -1,6 +1,9 @@
 //! A prover's side of the mirror: what it sends the standbys, and how it begins and ends as a standby's copy.
 
+use itertools::Either;
+
 use super::copy::{LedgerCopy, MOST_MIRRORED, Piece};
+use super::feed::Feed;
 use super::seats::share_among;
 use super::{LedgerMonitor, LedgerProver};
 use crate::SiteId;
@@ -30,7 +33,7 @@ impl LedgerMonitor {
         prover.book.change_all();
         // A site that had too few keys for witnesses goes on pushing them all, until it says that it has more.
         let may_push_all = prover.needs_witnesses();
-        for (site, feed) in &mut prover.feeds {
+        for (site, feed) in prover.feeds.iter_mut() {
             let own = feed.recorder().copy().layout;
             let layouts = [own, Layout { pushes_all: own.pushes_all || may_push_all, ..own }];
             let fits = streams.get(site).is_some_and(|copy| layouts.contains(&copy.layout));
@@ -44,9 +47,9 @@ impl LedgerMonitor {
     /// Call it once the standbys have been fed. One step may read more of a stream than a transcript otherwise keeps.
     pub fn trim_transcripts(&mut self) {
         let LedgerProver { feeds, untrimmed, .. } = &mut self.prover;
-        let feeds = feeds.iter_mut().filter(|(site, _)| untrimmed.contains(site.index()));
-        feeds.for_each(|(_, feed)| feed.trim_transcript());
-        untrimmed.clear();
+        for site in std::mem::take(untrimmed) {
+            feeds.entry(site).and_modify(Feed::trim_transcript);
+        }
     }
 
     /// What is left of it once its term or its candidacy is over.
@@ -59,15 +62,19 @@ impl LedgerMonitor {
             book.state(site, feeds[&site].terms().pushes_all, &changes);
         }
         book.forget_marks();
-        let streams = feeds.into_iter().map(|(site, feed)| (site, feed.into_copy())).collect();
+        let streams = feeds.into_inner().into_iter().map(|(site, feed)| (site, feed.into_copy())).collect();
         LedgerCopy { share, book, streams }
     }
 }
 
 impl LedgerProver {
-    /// Those of the streams that their sites are known to share.
-    pub fn transcripts(&self) -> impl Iterator<Item = (SiteId, &Transcript)> {
-        let shared = self.feeds.iter().filter(|(_, feed)| feed.recorder().offer().is_none());
+    /// Those of the streams that their sites are known to share: all, or only those that may have grown since they were trimmed.
+    pub fn transcripts(&self, only_grown: bool) -> impl Iterator<Item = (SiteId, &Transcript)> {
+        let feeds = match only_grown {
+            true => Either::Left(self.untrimmed.iter().filter_map(|site| self.feeds.get_key_value(site))),
+            false => Either::Right(self.feeds.iter()),
+        };
+        let shared = feeds.filter(|(_, feed)| feed.recorder().offer().is_none());
         let shared = shared.filter(|(_, feed)| feed.stream().received() > 0);
         shared.map(|(site, feed)| (*site, &feed.recorder().copy().transcript))
     }

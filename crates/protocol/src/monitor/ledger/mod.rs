@@ -12,6 +12,7 @@ mod departures;
 mod excuse;
 mod explain;
 mod feed;
+mod feeds;
 mod findings;
 mod grant;
 mod hold;
@@ -137,9 +138,11 @@ pub(crate) struct LedgerProver {
     hashing: Hashing,
     slice: usize,
     seats: Seats,
-    feeds: BTreeMap<SiteId, Feed>,
+    feeds: feeds::Feeds,
+    /// The sites whose feeds are present, unless the rule has just got other sites.
+    followed: Option<Vec<SiteId>>,
     /// The sites whose transcripts may have grown since the standbys were last fed.
-    untrimmed: FixedBitSet,
+    untrimmed: BTreeSet<SiteId>,
     book: Book,
     named: Named,
     local: local_keys::LocalKeys,
@@ -231,7 +234,8 @@ impl LedgerProver {
             slice: bounds.slice,
             seats: Seats::new(session, scope.members.len().max(1)),
             feeds,
-            untrimmed: FixedBitSet::new(),
+            followed: None,
+            untrimmed: BTreeSet::new(),
             named: Named::new(hashing),
             local: local_keys::LocalKeys::default(),
             tick: Tick(0),
@@ -315,7 +319,7 @@ impl LedgerProver {
         let present = attempt
             .filter(|_| !self.limits.hold_up_round)
             .into_iter()
-            .flat_map(|it| self.feeds.iter().map(move |feed| (it.since_ms, feed)));
+            .flat_map(|it| self.feeds.restless(self.tick).map(move |feed| (it.since_ms, feed)));
         present.filter(|(_, (_, feed))| feed.is_present).filter_map(|(since_ms, (site, feed))| {
             let since_ms = since_ms.max(self.hold.lifted_ms).max(feed.joined_ms);
             Some((*site, feed.owes_update(self.tick).then_some(since_ms).or(feed.owes_reply())?))
@@ -399,6 +403,7 @@ impl LedgerProver {
 
 impl Prover for LedgerProver {
     fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
+        self.feeds.settle(self.tick);
         self.find_latecomers(now, scope);
         let round = self.go_on(now, &scope.without(&self.latecomers), keys)?;
         self.named.note_told(round.findings.iter().map(|(slot, _)| *slot));

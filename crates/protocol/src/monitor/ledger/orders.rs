@@ -225,7 +225,7 @@ impl LedgerMonitor {
             return;
         };
         prover.counts.decoded += brought.statements;
-        prover.untrimmed.grow_and_insert(site.index());
+        prover.untrimmed.insert(site);
         prover.inbox.note_rest(now, site, feed);
         if brought.lacks_limits {
             prover.limits.note_lack(site, feed.id());

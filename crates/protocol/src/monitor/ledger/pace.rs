@@ -45,7 +45,7 @@ impl LedgerProver {
     }
 
     pub(super) fn has_updates_of(&self, tick: Tick) -> bool {
-        !self.feeds.values().any(|feed| feed.is_present && feed.owes_update(tick))
+        !self.feeds.restless(tick).any(|(_, feed)| feed.is_present && feed.owes_update(tick))
     }
 
     /// A site that was out of window may have skipped the round's tick. The round then moves on to one that it has spoken
@@ -55,7 +55,8 @@ impl LedgerProver {
             return false;
         };
         let has_skipped = |feed: &&Feed| feed.is_present && feed.stated_at(self.tick).is_none();
-        let later = self.feeds.values().filter(has_skipped).filter_map(|feed| feed.next_step(now.tick() - 1));
+        let feeds = self.feeds.restless(self.tick).map(|(_, feed)| feed);
+        let later = feeds.filter(has_skipped).filter_map(|feed| feed.next_step(now.tick() - 1));
         // It takes no time to go on to a tick that every site has spoken of. See the plan `7300047-tables`.
         let may_pass = |tick: &Tick| {
             *tick > self.tick.max(bound_for) && (passed < MAX_PASSED || self.has_updates_of(*tick))

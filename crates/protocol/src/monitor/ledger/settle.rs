@@ -64,8 +64,11 @@ impl LedgerProver {
         keys: &Keys,
     ) -> Option<Round> {
         let begun = self.survey.take();
-        let news_ms = if self.silent_sites().next().is_some() { NEWS_MS } else { 0 };
-        let is_early = now.unix_ms < self.tick.end_ms() + news_ms || self.unsent.holds_up_round();
+        let awaits_news = || {
+            now.unix_ms < self.tick.end_ms() + NEWS_MS
+                && (!self.has_updates_of(self.tick) || self.silent_sites().next().is_some())
+        };
+        let is_early = now.unix_ms < self.tick.end_ms() || self.unsent.holds_up_round() || awaits_news();
         if is_early || (attempt.is_fresh && self.query.is_some()) {
             return None;
         }

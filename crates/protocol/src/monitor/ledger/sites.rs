@@ -1,6 +1,6 @@
 //! Following the sites as they come and go, and entering what they have stated in the book.
 
-use super::feed::{Feed, feeds_of};
+use super::feed::Feed;
 use super::panel::Role;
 use super::{Attempt, LedgerProver, Panel, Phase};
 use crate::message::Share;
@@ -50,9 +50,13 @@ impl LedgerProver {
         if self.feeds.len() < scope.members.len() {
             scope.members.iter().for_each(|site| self.seat(*site));
         }
+        if self.followed.as_ref() == Some(&scope.present) {
+            return;
+        }
+        self.followed = Some(scope.present.clone());
         let mut present = scope.present.iter().peekable();
         let (mut lost, mut returned) = (Vec::new(), Vec::new());
-        for (site, feed) in &mut self.feeds {
+        for (site, feed) in self.feeds.iter() {
             while present.next_if(|other| *other < site).is_some() {}
             match (feed.is_present, present.peek() == Some(&site)) {
                 (true, false) => lost.push(*site),
@@ -106,6 +110,7 @@ impl LedgerProver {
             feed.open_limits(self.limits.opening());
             self.hold.apply_to(&mut feed);
             self.feeds.insert(site, feed);
+            self.followed = None;
         }
     }
 
@@ -120,7 +125,7 @@ impl LedgerProver {
     /// The sites are in order.
     fn put_query_to(&mut self, now: Now, sites: &[SiteId]) {
         let Some(query) = &mut self.query else { return };
-        let mut feeds = feeds_of(&mut self.feeds, sites);
+        let mut feeds = self.feeds.some_mut(sites);
         for (site, feed) in &mut feeds {
             query.wait_for(now, *site);
             feed.grant.expect(if self.cadence.is_slow { 0 } else { query.keys() });
@@ -152,6 +157,7 @@ impl LedgerProver {
 
     pub(super) fn change_sites(&mut self, change: &Regrouping, scope: &Scope) {
         self.give_up_deferral();
+        self.followed = None;
         for site in &change.removed {
             self.seats.remove(*site);
             self.feeds.remove(site);
@@ -184,7 +190,7 @@ impl LedgerProver {
         loop {
             let (mut due, mut starting, mut outlived) = (Vec::new(), Vec::new(), Vec::new());
             let mut is_done = true;
-            for (site, feed) in &self.feeds {
+            for (site, feed) in self.feeds.restless(self.tick) {
                 let Some(step) = feed.next_step(self.tick) else { continue };
                 if changes_left == 0 {
                     is_done = false;
@@ -265,7 +271,7 @@ impl LedgerProver {
     /// it, is left out.
     fn seat_panel(&mut self) {
         let mut panel = Panel::default();
-        for (site, feed) in &self.feeds {
+        for (site, feed) in self.feeds.iter() {
             if let Some(stated) = feed.stated_at(self.tick).filter(|it| !it.window.is_blank()) {
                 let Terms { share, pushes_all, .. } = stated.terms;
                 panel.set(*site, Some(Role { share, pushes_all }));

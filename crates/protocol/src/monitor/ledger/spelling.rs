@@ -3,7 +3,7 @@
 //! When a rule starts the book is empty, and each id is in the first updates of many sites. So sites are asked in turn, and
 //! what the first have spelt spares the others.
 
-use super::feed::{Brought, feeds_of};
+use super::feed::Brought;
 use super::{LedgerMonitor, LedgerProver};
 use crate::timing::PATIENCE_MS;
 use crate::{Now, SiteId};
@@ -27,7 +27,7 @@ impl LedgerProver {
     fn unasked_for_ids(&self) -> Vec<(SiteId, (u64, usize))> {
         let unasked = self
             .feeds
-            .iter()
+            .restless(self.tick)
             .filter(|(_, feed)| feed.lacks_ids_since().is_some() && feed.asked_ids().is_none());
         let mut sites =
             Vec::from_iter(unasked.filter_map(|(site, feed)| Some((*site, feed.lacks_ids_since()?))));
@@ -70,7 +70,7 @@ impl LedgerMonitor {
     fn try_again(&mut self, now: Now, mut sites: Vec<SiteId>, ids: usize) -> Vec<usize> {
         let LedgerProver { feeds, book, crew, .. } = &mut self.prover;
         sites.sort_unstable();
-        let tried = crew.workers.for_statements(ids).map(feeds_of(feeds, &sites), |(site, feed)| {
+        let tried = crew.workers.for_statements(ids).map(feeds.some_mut(&sites), |(site, feed)| {
             let mut brought = Brought::default();
             let read = feed.read_frames(now, |bucket| book.only_id(bucket), FEW_STATEMENTS, &mut brought);
             feed.ask_for_ids(|bucket| book.only_id(bucket));

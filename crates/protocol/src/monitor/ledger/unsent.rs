@@ -158,9 +158,9 @@ impl LedgerMonitor {
             let rest = draft.split_off(LEAST_PIECE.max(*changes_per_step));
             unsent.directions.extend(rest.map(|rest| (*site, rest)));
         }
-        let Some((&first, &last)) = batch.keys().next().zip(batch.keys().next_back()) else { return };
-        let feeds = feeds.range_mut(first..=last).filter(|(_, feed)| feed.terms().from <= *tick);
-        let batch = Vec::from_iter(feeds.filter_map(|(site, feed)| Some((*site, feed, batch.remove(site)?))));
+        let feeds = feeds.some_mut(&Vec::from_iter(batch.keys().copied()));
+        let feeds = feeds.into_iter().filter(|(_, feed)| feed.terms().from <= *tick);
+        let batch = Vec::from_iter(feeds.filter_map(|(site, feed)| Some((site, feed, batch.remove(&site)?))));
         for (site, _, draft) in &batch {
             if draft.may_wait { orders.post_upkeep(*site) } else { orders.post_request(*site, *tick) }
         }
