@@ -80,7 +80,11 @@ impl Probes {
 
     /// How many may be sent now.
     pub fn spare(&self, now: Now) -> usize {
-        let answered = self.sent_ms.partition_point(|sent_ms| sent_ms + PATIENCE_MS <= now.steady_ms);
-        self.allowed.saturating_sub(self.sent_ms.len() - answered)
+        self.allowed.saturating_sub(self.under_way(now))
+    }
+
+    /// How many have been sent within one wait for an answer.
+    pub fn under_way(&self, now: Now) -> usize {
+        self.sent_ms.len() - self.sent_ms.partition_point(|sent_ms| sent_ms + PATIENCE_MS <= now.steady_ms)
     }
 }

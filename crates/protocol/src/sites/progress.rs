@@ -283,6 +283,14 @@ impl SiteProgress {
         }
     }
 
+    /// Whether its route has shown no sign of a fault, and a probe that is lost on it would leave the time for another.
+    pub fn has_a_probe_to_spare(&self, now: Now) -> bool {
+        let later = Now { steady_ms: now.steady_ms + 2 * PATIENCE_MS, ..now };
+        (self.follows_term && self.lease.is_held() && !self.lease.is_ending(later))
+            && (self.unlinked_ms.is_none() && !self.identity.is_contested(now))
+            && self.probed_ms.is_none_or(|ms| ms < self.spoke_ms)
+    }
+
     pub fn may_be_probed(&self, now: Now) -> bool {
         self.probed_ms.is_none_or(|ms| now.steady_ms >= ms + PATIENCE_MS)
     }

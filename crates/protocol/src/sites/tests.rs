@@ -528,7 +528,7 @@ fn probes_do_not_keep_a_queue_full_that_has_made_every_site_missing() {
 fn probes_take_every_route_within_a_lease_of_a_full_queue_moving_again() {
     let tracker = after_a_full_queue(500, 25_000);
     assert!(
-        tracker.members().all(|site| tracker.needs_every_route(at(25_000), site)),
+        tracker.members().all(|site| tracker.needs_every_route(at(25_000), site, false)),
         "probes are still slowed"
     );
 }
