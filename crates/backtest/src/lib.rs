@@ -245,6 +245,7 @@ impl Outcome {
         World { meter, changes, work, rounds, hub, .. }: World,
     ) -> Report {
         let Shape { sites, fill_ticks, ticks } = self.shape;
+        for (name, n) in std::mem::take(&mut *safezone_protocol::COUNTS.lock().unwrap()) { eprint!("{name}={:.3} ", n as f64 / sites as f64 / ((ticks - fill_ticks) as f64 / 10.0 - 15.0)); } eprintln!();
         let Judgment { broken_promises, late_under_loss, alert_delays_ms } = self.truth.judge(&changes);
         Report {
             protocol,

@@ -22,6 +22,7 @@ impl Meter {
 
     /// Counts one message at the instant it is sent.
     pub fn count(&mut self, now_ms: u64, payload_bytes: usize) {
+        safezone_protocol::ON.store(std::env::var_os("COUNT").is_some() && now_ms > self.start_ms + 15_000, std::sync::atomic::Ordering::Relaxed); safezone_protocol::count("all", 1);
         let tick = ((now_ms - self.start_ms) / TICK_MS) as usize;
         self.messages_per_tick.resize(self.messages_per_tick.len().max(tick + 1), 0);
         self.messages_per_tick[tick] += 1;

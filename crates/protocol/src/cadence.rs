@@ -32,6 +32,7 @@ pub(crate) struct Cadence {
     pub deadline_ms: u64,
     /// For how many judged ticks before the latest a keyed rule's groups can be asked for. It is 0 for any other rule.
     pub past: u64,
+    pub phase: u64,
 }
 
 impl Cadence {
@@ -43,7 +44,7 @@ impl Cadence {
         } else {
             (schedule.beat_ticks, PROMISE_MS, (PAST_TICKS / schedule.beat_ticks).clamp(2, PAST_HEARTBEATS))
         };
-        Self { interval, is_slow, deadline_ms, past: if rule.is_keyed() { past } else { 0 } }
+        Self { interval, is_slow, deadline_ms, phase: if is_slow { schedule.phase_of(rule) } else { 0 }, past: if rule.is_keyed() { past } else { 0 } }
     }
 
     /// For how long a calm key that finds no room in a query may go unproved. It cannot fire in that time, as its `for`
@@ -74,7 +75,7 @@ impl Cadence {
 
     /// The latest judged tick that is not after `tick`.
     pub fn judged_at(self, tick: Tick) -> Tick {
-        tick - tick.0 % self.interval
+        tick - (tick.0 + self.interval - self.phase) % self.interval
     }
 
     /// The last tick that it is time to send an order for.
@@ -108,11 +109,18 @@ impl Cadence {
 }
 
 impl Schedule {
+    pub fn phase_of(self, rule: &Rule) -> u64 {
+        let groups = crate::x!("PHASE");
+        let names = ["customer-errors", "customer-degraded", "customer-availability", "errors-per-success", "fast-burn", "slow-burn", "error-count", "error-rate", "over-quota"];
+        if groups == 0 { return 0; }
+        let beats = self.heartbeat_ticks / self.beat_ticks;
+        names.iter().position(|it| *it == rule.name).map_or(0, |n| (n as u64 % groups) * beats / groups * self.beat_ticks)
+    }
     /// Whether a site's sealed tick holds a keyed rule's groups: at beats, and where a wait that began at one ends.
     pub fn seals_groups_at(self, rule: &Rule, tick: Tick) -> bool {
         // A schedule does not hold the lease, which is less than this.
         if rule.for_ms >= (self.heartbeat_ticks + self.beat_ticks + 10) * TICK_MS {
-            return tick.0.is_multiple_of(self.heartbeat_ticks);
+            return tick.0 % self.heartbeat_ticks == self.phase_of(rule);
         }
         let ends_wait = |ms: u64| {
             self.pane_from(Tick(ms.div_ceil(TICK_MS))).0 % self.beat_ticks == tick.0 % self.beat_ticks

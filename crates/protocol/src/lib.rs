@@ -74,3 +74,13 @@ pub use view::{
     GroupCursor, GroupView, Handover, KeyLease, Mode, Point, RuleView, SiteView, Unwatched, View,
 };
 pub use workers::{Job, Workers};
+
+#[macro_export]
+#[doc(hidden)]
+macro_rules! x { ($n:literal) => {{ static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).ok().and_then(|s| s.parse().ok()).unwrap_or(0)) }} }
+#[doc(hidden)]
+pub static COUNTS: std::sync::Mutex<std::collections::BTreeMap<&'static str, u64>> = std::sync::Mutex::new(std::collections::BTreeMap::new());
+#[doc(hidden)]
+pub static ON: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
+#[doc(hidden)]
+pub fn count(name: &'static str, n: usize) { if ON.load(std::sync::atomic::Ordering::Relaxed) { *COUNTS.lock().unwrap().entry(name).or_default() += n as u64; } }

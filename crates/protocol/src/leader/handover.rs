@@ -117,7 +117,8 @@ impl Leader {
             let awaits_sites = !was_confirmed
                 && monitors().any(|(_, scope)| sites[scope].is_none())
                 && !monitors().any(|(monitor, _)| monitor.has_begun());
-            if now.steady_ms >= inherited.until_ms || !(inherited.is_confirmed || awaits_sites) {
+            let is_replaced = crate::x!("OLD3") > 0 && running.monitored.iter().map(Monitored::monitor).all(|it| it.validity().is_some()) && running.own.as_ref().is_some_and(|own| own.has_status());
+            if is_replaced || now.steady_ms >= inherited.until_ms || !(inherited.is_confirmed || awaits_sites) {
                 running.handovers.inherited = None;
             } else if inherited.is_confirmed && !was_confirmed {
                 self.publisher.grant_soon();

@@ -19,6 +19,7 @@ impl Leader {
         mut report: Report,
         outbox: &mut Outbox,
     ) {
+        crate::count(match (arrival.via.is_some(), report.standing.as_ref().map(|it| (it.complete, it.wants_ack))) { (_, None) => "R aside", (_, Some((true, true))) => "R doubt", (_, Some((true, _))) => "R probed", (_, Some((_, true))) => "R news", (true, _) => "R relayed", _ => "R direct" }, 1);
         let owes_updates = self.is_distrusted(now, site) && self.owes_updates(site);
         self.sites.hold_back(now, site, owes_updates);
         self.sites.renumber(&mut report);
@@ -39,6 +40,7 @@ impl Leader {
             self.take_samples(site, report, accepted.floors);
         }
         let via = self.sites.addressee(site).via;
+        crate::count("L ack", accepted.ack.iter().count()); crate::count("L wants probe", usize::from(accepted.wants_probe || is_urgent_detour));
         accepted.ack.into_iter().for_each(|ack| outbox.send(site, via, ack));
         if accepted.wants_probe || is_urgent_detour {
             let probe = self.probe(now, site);

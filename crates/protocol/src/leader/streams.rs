@@ -104,10 +104,11 @@ impl Leader {
         for ((backlog, owner), bytes) in
             backlogs.iter().zip(owners).zip(grants).filter(|(_, bytes)| *bytes > 0)
         {
+            crate::count("p widen", 1);
             monitors[owner].widen(now, backlog.site, bytes);
         }
         let mut upkeep = BTreeSet::new();
-        for (site, posting) in monitors.into_iter().flat_map(|monitor| monitor.take_postings()) {
+        for (site, posting) in monitors.into_iter().flat_map(|monitor| { let all = monitor.take_postings(); for p in all.values() { crate::count("p start", usize::from(*p == Posting::Start)); crate::count(match (monitor.cadence().is_slow, *p == Posting::Upkeep) { (true, true) => "p slow upkeep", (true, false) => "p slow req", (false, true) => "p quick upkeep", _ => "p quick req" }, 1) } all }) {
             match posting {
                 Posting::Upkeep => _ = upkeep.insert(site),
                 Posting::Request(Reverse(tick)) => self.orders.draft_keyed(site, Some(tick)),

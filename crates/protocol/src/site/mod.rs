@@ -541,6 +541,7 @@ impl Site {
             .facts(Vec::new())
             .filter(|_| !heralds.is_empty())
             .map(|it| Report { ledgers: heralds, ..it });
+        crate::count(match occasion { Occasion::Due => "S due", Occasion::Routine => "S routine", Occasion::News => "S news", Occasion::Probed => "S probed", Occasion::Doubt => "S doubt" }, 1); crate::count("S copies", links.len().saturating_sub(1)); crate::count("S herald", herald.iter().count() * links.len());
         for report in herald.iter().chain([&report]) {
             self.outputs.extend(links.iter().map(|&link| Output::Send(link, report.clone())));
         }

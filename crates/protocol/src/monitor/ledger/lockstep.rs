@@ -30,7 +30,7 @@ impl LedgerProver {
             Phase::Directing(attempt, _) => Some(Stage { steps: attempt.steps, is_ready: true }),
             Phase::Closed => None,
         }
-        .filter(|_| self.cadence.is_slow && self.rounds > 0)
+        .filter(|_| self.cadence.is_slow && self.rounds > 0 && crate::x!("PHASE") < 9)
     }
 
     /// Whether its round is still open this long after its tick.

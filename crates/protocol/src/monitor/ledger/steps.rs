@@ -139,7 +139,7 @@ impl LedgerProver {
 
     /// How many steps of a round may ask only some sites.
     pub fn cheap_steps(&self) -> u32 {
-        if self.has_long_rounds() { SLOW_CHEAP_STEPS } else { 1 }
+        if self.has_long_rounds() { if crate::x!("CHEAP") > 0 { crate::x!("CHEAP") as u32 } else { SLOW_CHEAP_STEPS } } else { 1 }
     }
 
     /// Whether there is time for many steps before the next round. Under a short lease even a slow rule has none.
