@@ -89,6 +89,8 @@ impl Leader {
         let workers = self.workers.for_statements(keyed.map(|it| it.monitor.prover().book().size()).sum());
         let stages = self.monitored().filter_map(|it| it.keyed()?.monitor.prover().stage());
         let hindmost = if let MinMaxResult::MinMax(stage, _) = stages.minmax() { Some(stage) } else { None };
+        let beat = self.schedule.beat_at(now.tick());
+        let is_new_beat = std::mem::replace(&mut self.judged_beat, beat) != beat;
         // If only a few lanes had two rules, the other workers would wait for those.
         let keyed = self.running.iter().filter(|it| it.rule.is_keyed()).count();
         let count = if keyed < 2 * self.bounds.lanes { keyed } else { self.bounds.lanes.max(1) };
@@ -108,7 +110,7 @@ impl Leader {
                 for Keyed { monitor, policy } in
                     keyed.filter(|it| self.adviser.is_none() && !it.monitor.is_interrupted())
                 {
-                    while hindmost.is_none_or(|stage| !monitor.prover().waits_for(now, stage)) {
+                    while hindmost.is_none_or(|stage| !monitor.prover().waits_for(now, stage, is_new_beat)) {
                         monitor.follow(now, policy.advise(monitor));
                         if monitor.prover().turn().is_none() {
                             break;

@@ -1,7 +1,7 @@
 //! Rules with a long `for` take each step of a round together, so that one order and one reply serve them all.
 
 use super::{LedgerMonitor, LedgerProver, Phase};
-use crate::Now;
+use crate::{Now, TICK_MS};
 
 /// A rule waits for the others until this long after its round's tick, for each step up to its next.
 const STEP_MS: u64 = 500;
@@ -43,12 +43,16 @@ impl LedgerProver {
         now.unix_ms >= self.tick.end_ms() + ms
     }
 
-    /// Whether its next step waits for a rule that is at this stage.
-    pub fn waits_for(&self, now: Now, other: Stage) -> bool {
+    /// Whether its next step waits for a rule that is at this stage. On a busy leader that may take seconds, so the rules
+    /// that are ahead then take their steps for most sites together, as a new beat begins.
+    pub fn waits_for(&self, now: Now, other: Stage, is_new_beat: bool) -> bool {
         self.stage().is_some_and(|own| {
+            let is_for_most = self.has_long_rounds() && own.steps + 1 >= self.cheap_steps();
+            let awaits_beat =
+                is_for_most && !is_new_beat && !self.is_aged(now, self.cadence.interval * TICK_MS / 2);
             own.is_ready
                 && other < own
-                && now.unix_ms < self.tick.end_ms() + STEP_MS * u64::from(own.steps + 1)
+                && (awaits_beat || !self.is_aged(now, STEP_MS * u64::from(own.steps + 1)))
         })
     }
 

@@ -146,7 +146,7 @@ impl LedgerProver {
     }
 
     /// Whether there is time for many steps before the next round. Under a short lease even a slow rule has none.
-    fn has_long_rounds(&self) -> bool {
+    pub(super) fn has_long_rounds(&self) -> bool {
         self.cadence.is_slow && self.cadence.interval > BEAT_TICKS
     }
 
