@@ -45,7 +45,7 @@ def complaints(side, words, lost_at=None):
     return sum(1 for _, complaint in judge_options.each_group_and_partial_finding_is_paged(record, truth) if complaint)
 
 
-def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None, first_cut=1005, customer=None, opened=0):
+def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None, first_cut=1005, customer=None, opened=0, disk="kept", reason=None):
     """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s until it is back."""
     errors = {"a": 40 if side == "FIRING" else 0, "b": their_errors}
     later = errors if errors_after is None else errors | {"b": errors_after}
@@ -60,13 +60,13 @@ def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how
         lease_ms=1000,
         window_ms=10_000,
         requests=functools.cache(lambda sites, _: {tick: (100 * len(sites), sum(errors_of(it, tick) for it in sites)) for tick in range(900, 2400)}),
-        outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000, "up": back, "back": back, "how": how}] if 100_000 <= end and start <= back else [],
+        outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000, "up": back, "back": back, "how": how, "disk": disk}] if 100_000 <= end and start <= back else [],
         may_be_in_maintenance=lambda *_: has_leave,
     )
     alert = SimpleNamespace(name="errors", truth=truth, rule=rule or options.Rule(), customer=customer, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
     alert.value = lambda *_: errors["a"] / 100
     alert.events = [{"status": {"missing_sites": ["b"], "excluded_sites": [], "cut_tick": tick, "changed_at_unix_ms": 100 * at}} for tick, at in ((first_cut, 1015), (1020, 1020))]
-    return unseen.explain_the_page(alert, {"status": side, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held", "started_at_unix_ms": opened}})
+    return unseen.explain_the_page(alert, {"status": side, "reason_code": reason, "changed_at_unix_ms": 100 * cut, "cut_tick": cut, "incident": {"phase": "held", "started_at_unix_ms": opened}})
 
 
 class Maintenance(unittest.TestCase):
@@ -106,6 +106,11 @@ class Maintenance(unittest.TestCase):
         few = dict(rule=options.Rule(min_records=250), customer="tiny", a_fails_until=2000)
         cases = ({}, {"opened": 101_000}, {"a_fails_until": 0}, {"customer": None}, {"cut": 2240})
         self.assertEqual([is_explained("SAFE", 0, **(few | it)) for it in cases], [True, False, False, False, False])
+
+    def test_a_finding_that_is_across_only_for_lack_of_lost_records_needs_no_page(self):
+        lost = dict(has_leave=False, back=100_100, cut=1090, disk="old", reason="lost_input")
+        cases = ((0, {}), (40, {}), (0, {"disk": "kept"}), (0, {"reason": None}))
+        self.assertEqual([is_explained("FIRING", errors, **(lost | it)) for errors, it in cases], [True, False, False, False])
 
     def test_under_a_total_that_is_a_site_with_its_share_of_the_failure(self):
         total = options.Rule("sum(status >= 500)", limit=70, min_records=0)

@@ -116,6 +116,10 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
         return any(not suits_the_page(sums_of(alert, it, alert.sites - unseen)) for it in left) and any(suits_the_page(sums_of(alert, it, alert.sites)) for it in lately)
 
     for tick, lacking in absences(alert, status):
+        # Rule 1. The sums here count lost records, which a finding lacks and their site's last word stands for.
+        has_lost_records = status.get("reason_code") == "lost_input" and any(it["disk"] != "kept" for it, _, _ in lacking)
+        if has_lost_records and tick == status["cut_tick"] and suits_the_page(sums_of(alert, tick, alert.sites)):
+            return True
         first, last = min(it["began"] for it, _, _ in lacking) - alert.truth.lease_ms, max(it["down"] for it, _, _ in lacking)
         unseen = [it for it, is_away, _ in lacking if is_away or tick * TICK_MS <= seen_again(alert.truth, it)]
         for away in {frozenset(it["node"] for it, is_away, _ in lacking if is_away), frozenset()}:

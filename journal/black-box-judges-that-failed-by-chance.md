@@ -34,3 +34,9 @@ A run that stalled throughout would now pass with few checks, which its report s
 And we took the first cut that a change without a site names for a cut without that site. It may be the last one with it.
 
 **What would end this.** `unseen.py` does not follow the nine rules. It looks for some excuse for a page that parts from its status, so each case that it lacks is found by a failure. It has no clause for a key's explanation by the first cut, or for rule 1's stretch of a returned site.
+
+## A finding that lacks lost records
+
+The short check failed at b9366982, after every other test had passed. A site had returned on an old disk, and a customer's errors were 26.2% without its lost records, for a limit of 25%.
+With them they were 24.3%, and the page rightly waited for the next cut, 0.2 s later. The judge's sums count every acknowledged record, so it took the finding for one that was not across, and saw nothing to explain.
+It now accepts such a page if the finding says `lost_input`, a site has lost its disk, and the true value at that very cut is on the page's side. The product did not change.
