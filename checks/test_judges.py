@@ -109,8 +109,8 @@ class Maintenance(unittest.TestCase):
 
     def test_a_finding_that_is_across_only_for_lack_of_lost_records_needs_no_page(self):
         lost = dict(has_leave=False, back=100_100, cut=1090, disk="old", reason="lost_input")
-        cases = ((0, {}), (40, {}), (0, {"disk": "kept"}), (0, {"reason": None}))
-        self.assertEqual([is_explained("FIRING", errors, **(lost | it)) for errors, it in cases], [True, False, False, False])
+        cases = ((0, {}), (40, {}), (0, {"disk": "kept"}), (0, {"reason": None}), (40, {"errors_after": 0}))
+        self.assertEqual([is_explained("FIRING", errors, **(lost | it)) for errors, it in cases], [True, False, False, False, False])
 
     def test_under_a_total_that_is_a_site_with_its_share_of_the_failure(self):
         total = options.Rule("sum(status >= 500)", limit=70, min_records=0)

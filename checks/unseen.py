@@ -102,6 +102,14 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
         lax = dataclasses.replace(alert.rule, min_records=0)
         return bool(options.is_beyond(lax, lax.value_of(*seen), is_firing=True))
 
+    def lacks_lost_records(tick: int, losses: list[Outage]) -> bool:
+        """Rule 1. The sums here count lost records, which a finding lacks. Both they and their site's last word suit the page."""
+        if not (losses and status.get("reason_code") == "lost_input" and suits_the_page(sums_of(alert, tick, alert.sites))):
+            return False
+        words = [sums_of(alert, int(it["began"]) // TICK_MS - 1, frozenset([it["node"]])) for it in losses]
+        others = sums_of(alert, tick, alert.sites - {it["node"] for it in losses})
+        return suits_the_page([sum(parts) for parts in zip(others, *words)])
+
     def was_theirs(outage: Outage, unseen: set[str]) -> bool:
         """Rules 3 and 6: as the site left, the other sites were on the status's side, and the page was not.
 
@@ -116,9 +124,7 @@ def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
         return any(not suits_the_page(sums_of(alert, it, alert.sites - unseen)) for it in left) and any(suits_the_page(sums_of(alert, it, alert.sites)) for it in lately)
 
     for tick, lacking in absences(alert, status):
-        # Rule 1. The sums here count lost records, which a finding lacks and their site's last word stands for.
-        has_lost_records = status.get("reason_code") == "lost_input" and any(it["disk"] != "kept" for it, _, _ in lacking)
-        if has_lost_records and tick == status["cut_tick"] and suits_the_page(sums_of(alert, tick, alert.sites)):
+        if tick == status["cut_tick"] and lacks_lost_records(tick, [it for it, _, _ in lacking if it["disk"] != "kept"]):
             return True
         first, last = min(it["began"] for it, _, _ in lacking) - alert.truth.lease_ms, max(it["down"] for it, _, _ in lacking)
         unseen = [it for it, is_away, _ in lacking if is_away or tick * TICK_MS <= seen_again(alert.truth, it)]

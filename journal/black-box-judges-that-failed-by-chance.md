@@ -39,4 +39,5 @@ And we took the first cut that a change without a site names for a cut without t
 
 The short check failed at b9366982, after every other test had passed. A site had returned on an old disk, and a customer's errors were 26.2% without its lost records, for a limit of 25%.
 With them they were 24.3%, and the page rightly waited for the next cut, 0.2 s later. The judge's sums count every acknowledged record, so it took the finding for one that was not across, and saw nothing to explain.
-It now accepts such a page if the finding says `lost_input`, a site has lost its disk, and the true value at that very cut is on the page's side. The product did not change.
+It now accepts such a page if the finding says `lost_input`, a site has lost its disk, and the value at that very cut is on the page's side both in truth and with that site's last word.
+A second reader found that our first version, without the last word, would have accepted a withheld page. The product did not change.
