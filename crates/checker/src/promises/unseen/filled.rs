@@ -108,13 +108,16 @@ impl Values<'_> {
     ) -> Option<Vec<Sums>> {
         let none = vec![0; self.case.oracle.rule.windows.len()];
         let Held::Sight(sight, Some(departure)) = held else { return Some(vec![none]) };
-        // Nothing stands in for the distinct count of a site that is away.
-        if self.case.oracle.rule.is_distinct() && sight.is_away() {
+        // The distinct count of a site that is away stands in for it only under an incident.
+        let may_be_unused =
+            self.case.oracle.rule.is_distinct() && sight.is_away() && !matches!(standing, Standing::Open(_));
+        if may_be_unused && matches!(standing, Standing::Calm) {
             return Some(Vec::from_iter(may_be_none.then_some(none)));
         }
         let words = self.words(alert, look, departure)?;
-        let mut fills =
-            Vec::from_iter((may_be_none && self.may_lack_word(alert, departure, look)).then_some(none));
+        let mut fills = Vec::from_iter(
+            (may_be_none && (may_be_unused || self.may_lack_word(alert, departure, look))).then_some(none),
+        );
         for weights in self.weights(alert, site, (sight, departure), look, standing) {
             fills.extend(words.all.iter().take(most_words).map(|word| self.part_of(word, &weights)));
         }
@@ -176,7 +179,6 @@ impl Values<'_> {
     /// Whether a leader may have no sums of a site that has left. It has none of most keys, and a takeover or an edit may lose any.
     pub(super) fn may_lack_word(&self, alert: &Alert, departure: &Departure, look: &Look) -> bool {
         alert.is_key
-            || self.case.oracle.rule.is_distinct()
             || self
                 .words(alert, look, departure)
                 .is_none_or(|it| it.heard_at == 0 || self.may_forget(it.heard_at, look.made_ms.end))
