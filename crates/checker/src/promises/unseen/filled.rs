@@ -111,6 +111,21 @@ impl Values<'_> {
         let words = self.words(alert, look, departure)?;
         let mut fills =
             Vec::from_iter((may_be_none && self.may_lack_word(alert, departure, look)).then_some(none));
+        // The others may have had all of its values too.
+        if self.case.oracle.rule.is_distinct() && sight.is_away() {
+            let records =
+                |word: &Sums| (0..word.len()).map(|nth| if nth == 0 { word[0] } else { 0 }).collect();
+            fills.extend(
+                words.all.iter().take(most_words).map(records).chain([vec![
+                    0;
+                    self.case
+                        .oracle
+                        .rule
+                        .windows
+                        .len()
+                ]]),
+            );
+        }
         for weights in self.weights(alert, site, (sight, departure), look, standing) {
             fills.extend(words.all.iter().take(most_words).map(|word| self.part_of(word, &weights)));
         }

@@ -181,7 +181,16 @@ impl<'a> Values<'a> {
             match *word {
                 Word::Sums(_) if self.lacks_its_past(absent) => {}
                 Word::Sums(_) if is_low && self.have_others_halved(absent, &others) => {}
-                Word::Sums(word) => add_scaled(self.rule, &mut sums, word, weights.iter().copied()),
+                Word::Sums(word) => {
+                    let alone = self.lacks.alone.get(&(absent.site, self.key)).filter(|_| absent.is_missing);
+                    let parts = [1.0, alone.copied().unwrap_or(1.0)].into_iter().chain(repeat(1.0));
+                    add_scaled(
+                        self.rule,
+                        &mut sums,
+                        word,
+                        weights.iter().zip(parts).map(|(weight, part)| weight * part),
+                    );
+                }
                 Word::Floor(floor) => floors.push(floor * weights.iter().copied().fold(0.0, f64::max)),
             }
             is_known |= weights.iter().any(|weight| *weight > 0.0);
