@@ -3,7 +3,7 @@
 A model that wrote none of `062dafbb..ce1326cf` read its changes to the protocol, the site, the store and the pager for a wrong SAFE, a lost page or record, a falling epoch, or an upgrade that fails. It then tried its best leads.
 All runs were of development builds on three cores of a busy machine, so they say nothing of deadlines.
 
-**It found no wrong SAFE and no falling epoch.** It found two faults in how a pair treats damaged and copied disks. Each takes two bad disks, and neither is silent.
+**It found no wrong SAFE and no falling epoch.** It found two faults in how a pair treats damaged and copied disks. Each takes two bad disks, and neither is silent. [Both have since been mended](pairs.md#two-bad-disks), but for two narrow cases.
 
 ## A rolling upgrade from b222729a
 

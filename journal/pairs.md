@@ -116,6 +116,49 @@ The feed cut from the standby whatever the active member's directory lacked, so 
 Counting a log as only as long as its intact start would have needed no new message. It fails when both logs are damaged, since the loser's good segments are cut away.
 The first patches were a segment's intact *start*. The outside check damaged both copies of one segment at different places, and a batch was lost that one of them had. Patches are now single frames.
 
+## Two bad disks
+
+[An outside check](outside-check-of-storms-and-restarts.md#pairs) found two faults.
+
+**A shorter log won.** One member had lost the end of its log and could not tell, and the other was a copy or damaged. Logs were compared only between listed disks, so the longer was cut.
+
+| Option | Outcome |
+|---|---|
+| The longer log wins, whatever its disk | An active member that is killed is often one write ahead. If it is damaged too, it would displace a sound partner, and no damaged checkpoint is mended. So one bad disk could lose input. The model refuses this |
+| The listed member takes the longer log's end, as it takes a hole | Not built. An old disk's state and rules would be older than its log, which no crash can leave |
+| The listed member is told what was acknowledged, and disowns itself | Not built. It needs a new field in what members tell each other and the coordinators |
+| **The longer takes its id back if the listed disk lacks more than its last write** | Chosen. A write begins only once the one before has been acknowledged, so that proves the listed disk bad too. No message changes |
+
+The listed member asks for no lead while its partner is longer and remembers a listed id. The partner either takes that id back or forgets it.
+
+**A member forgot which disk it was**, at its second start on a damaged directory. It now keeps its former id unless the set lists its present one.
+
+The model has three more faults: one damaged disk, two, and a lost end beside a damaged disk. It had missed the second fault because it let an operator rescue any pair that had lost a disk. Two bad disks of one set now get no operator.
+Each part of the change was switched off in turn, in a build that was not committed:
+
+| Without | The model's failure |
+|---|---|
+| Comparing with a listed disk | After `LoseEnd`, a member lacks an acknowledged batch, or the pair stays down |
+| The listed member's wait | After `LoseEnd`, a member lacks an acknowledged batch |
+| The exception for the last write | After `Write, Damage`, the damaged disk serves although the other is sound |
+| Forgetting the id | After `Write, Damage`, the pair stays down |
+| Keeping the former id | After `DamageBoth, Kill`, the pair stays down |
+
+In that build, each of the two new tests on real processes failed without its fix, and the test of `MOST_MIRRORED` failed without that guard.
+
+Two cases are left, and are known issues:
+
+- **A listed disk that has lost exactly its last write** looks like one that never got it, and is trusted. That write is lost, and nothing says so unless the leader's mark is past it. A test of the model shows this. Taking the write would be wrong in another history: a copy can hold a write that a power cut undid, in a tick that has since been sealed.
+- **A damaged member that dies between the commit of its lead and the news of it** is disowned again, and the set then lists nothing else. It needs `accept-loss`. This comes from reading the code, and the model allows an operator there.
+
+A member on an old disk that reaches a leader before it meets its partner still goes on alone. That is the bias of [an old copy](#an-old-copy-of-a-disk).
+
+### The cover that was put back
+
+- The plan `first/2-pairs` has been `2-pairs` since `90d656df`, and `first/` is only for known failures. What it had lost was its snapshots, so `2-pairs-snapshots` is the same plan with even ages.
+- `an_old_disk_that_passes_for_the_members_own_gives_way_to_the_longer_log_even_of_a_copy` rolls back either member and keeps its state's inode.
+- `a_frame_that_would_keep_a_standby_from_its_pings_is_not_mirrored` is back, as a test of the leader's recorder with an update and a reply. It runs no standby.
+
 ## A disk that is lost beside a restore
 
 The lost part of the store may have made the lost disk the only one, and no node that is left can tell. Coordinators could save each set before they announce it, but that proves something only if every one of them keeps its disk.

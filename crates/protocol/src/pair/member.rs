@@ -43,6 +43,8 @@ pub struct Member {
     partner: Option<Word>,
     /// The disk whose log this process has found to be no longer than its own. Until then its own may be an old copy.
     compared: Option<Disk>,
+    /// See [`Self::with_acknowledged`].
+    acknowledged: u64,
     store: Store,
     /// Whether the partner has had its time, since the start or the last link.
     has_waited: bool,
@@ -59,12 +61,20 @@ impl Member {
             own: Word { saved, position, role: Role::Starting, is_leaving: false },
             partner: None,
             compared: None,
+            acknowledged: 0,
             store: Store::Unreachable,
             has_waited: false,
             is_partner_failing: false,
             unused_id,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Its log shows that the batches up to this position were acknowledged. That is all but the last group, since a group
+    /// is written only once the one before has been.
+    #[must_use]
+    pub fn with_acknowledged(self, position: u64) -> Self {
+        Self { acknowledged: position, ..self }
     }
 
     /// Its log ends here now. Call it before each other input.
@@ -163,6 +173,8 @@ impl Member {
             (Role::Active(_), _) => saved.awaited().is_some() && self.has_waited,
             (_, None) => self.has_waited,
             (_, Some(Word { role: Role::Active(_), .. })) => self.is_partner_failing && saved.is_in_sync(),
+            // The partner has yet to take its former place, or to give that up.
+            (_, Some(partner)) if self.outranks(partner, self.own) => false,
             (_, Some(partner)) if partner.is_leaving => true,
             (_, Some(partner)) if partner.saved.may_serve() => false,
             // If neither is in sync, an operator must accept a loss, and the longer log has the smaller one.
@@ -264,19 +276,31 @@ impl Member {
         self.partner.filter(|partner| partner.saved.set == self.own.saved.set)
     }
 
-    /// If both disks of the set are gone, as when a pair is moved, nothing better than the longer copy can come. It takes its
+    /// Whether the set lists what one disk was, and its log is the longer. The other is listed, or was so too.
+    fn outranks(&self, one: Word, other: Word) -> bool {
+        let Some((set, former)) = self.own.saved.set.zip(one.saved.former) else { return false };
+        let is_listed = set.lists(other.saved.disk);
+        set.lists(former)
+            && (is_listed || other.saved.former.is_some_and(|disk| set.lists(disk)))
+            && (one.position, !is_listed && set.active == former) > (other.position, false)
+    }
+
+    /// If neither disk can be trusted, as when a pair is moved, nothing better than the longer log can come. It takes its
     /// former place, and has only the safeguards of a lone site.
+    ///
+    /// A listed disk is trusted unless it lacks a batch that was acknowledged. If it is trusted, this one gives up its
+    /// former place, which tells the other to go on.
     fn succeed_former_disk(&mut self) {
-        let Some(partner) = self.partner_in_step().filter(|_| self.store != Store::Unreachable) else {
+        let Some(partner) = self.partner_in_step().filter(|partner| self.outranks(self.own, *partner)) else {
             return;
         };
-        let rank = |Word { saved, position, .. }: Word| {
-            let (set, former) = saved.set.zip(saved.former)?;
-            set.lists(former).then_some((position, set.active == former))
-        };
-        let is_longer = rank(self.own).zip(rank(partner)).is_some_and(|(own, other)| own > other);
-        if let Some(disk) = self.own.saved.former.take_if(|_| is_longer) {
-            (self.own.saved.disk, self.own.saved.is_whole) = (disk, true);
+        let saved = &mut self.own.saved;
+        if partner.saved.set.is_some_and(|set| set.lists(partner.saved.disk))
+            && partner.position >= self.acknowledged
+        {
+            saved.former.take_if(|_| partner.saved.is_whole);
+        } else if let Some(disk) = saved.former.take_if(|_| self.store != Store::Unreachable) {
+            (saved.disk, saved.is_whole) = (disk, true);
         }
     }
 

@@ -120,9 +120,12 @@ impl Saved {
     }
 
     /// That of a directory which is a copy, or is damaged. It may lack any batch, so it is no longer the disk that a set lists.
+    /// One that is found so again keeps the memory of that disk.
     #[must_use]
     pub fn disowned(self, unused_id: u64) -> Self {
-        Self { disk: Disk { id: unused_id, ..self.disk }, is_whole: false, former: Some(self.disk), ..self }
+        let is_listed = self.set.is_some_and(|set| set.lists(self.disk));
+        let former = self.former.filter(|_| !is_listed).unwrap_or(self.disk);
+        Self { disk: Disk { id: unused_id, ..self.disk }, is_whole: false, former: Some(former), ..self }
     }
 
     /// Whether it is the whole of its set, as far as it knows.

@@ -114,3 +114,9 @@ fn an_old_disk_that_goes_on_before_it_has_heard_anyone_is_found_to_lose_a_batch(
     let why = explore(&World::new(false, 2).healed().with_hasty_old_disks(), Some(2)).unwrap_err();
     assert!(why.contains("lacks an acknowledged batch"), "{why}");
 }
+
+#[test]
+fn a_log_that_has_lost_only_its_last_batch_beside_a_damaged_disk_is_found_to_lose_it() {
+    let why = explore(&World::new(false, 1).healed().with_short_lost_ends(), Some(1)).unwrap_err();
+    assert!(why.contains("LoseEnd") && why.contains("lacks an acknowledged batch"), "{why}");
+}

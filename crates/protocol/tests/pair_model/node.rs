@@ -10,11 +10,14 @@ pub struct Directory {
     pub log: Vec<u8>,
     /// Whether a power cut would take the last batch.
     pub is_unsynced: bool,
+    /// Whether each start finds damage, until that is mended.
+    pub is_damaged: bool,
 }
 
 impl Directory {
     pub fn new(member: MemberId, id: u64, log: Vec<u8>) -> Self {
-        Self { saved: Saved::new(Disk { member, id }, !log.is_empty()), log, is_unsynced: false }
+        let saved = Saved::new(Disk { member, id }, !log.is_empty());
+        Self { saved, log, is_unsynced: false, is_damaged: false }
     }
 }
 
@@ -58,7 +61,13 @@ impl Node {
     }
 
     pub fn start(&mut self, unused_id: u64) {
-        self.member = Some(Member::new(self.directory.saved, self.directory.log.len() as u64, unused_id));
+        let Directory { saved, log, is_damaged, .. } = &mut self.directory;
+        if *is_damaged && !saved.is_alone() {
+            *saved = saved.disowned(unused_id + 70);
+        }
+        let position = log.len() as u64;
+        self.member =
+            Some(Member::new(*saved, position, unused_id).with_acknowledged(position.saturating_sub(1)));
     }
 
     pub fn kill(&mut self) {

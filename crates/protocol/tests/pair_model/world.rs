@@ -48,6 +48,12 @@ pub enum Step {
     CopiedDisk,
     /// Both stop, and start again on copies of their disks.
     MoveDisks,
+    /// It starts again on a damaged disk.
+    Damage(usize),
+    /// Both do.
+    DamageBoth,
+    /// Both stop. This one's log loses its end, which its process cannot tell, and the other's disk is damaged.
+    LoseEnd(usize),
     HoldUpAsk(usize),
     HoldUpAnnouncement,
     Failover,
@@ -70,6 +76,10 @@ pub struct World {
     unwitting: Option<usize>,
     is_hasty: bool,
     has_lost_a_disk: bool,
+    /// Whether both disks went bad while the set listed them. One of them still has every batch.
+    has_two_bad_disks: bool,
+    /// How many batches [`LoseEnd`] takes.
+    lost_end: usize,
     /// The acknowledged batches, by position. None once an operator has given some up.
     acknowledged: Option<Vec<u8>>,
     has_two_answers: bool,
@@ -102,10 +112,11 @@ impl World {
         [Start(0), Start(1), SendRound(0), SendRound(1), Acknowledge(0), Acknowledge(1)];
 
     #[rustfmt::skip]
-    pub const FAULTS: [Step; 25] = [
+    pub const FAULTS: [Step; 30] = [
         Kill(0), Kill(1), PowerCut(0), PowerCut(1), DieInRound(0), DieInRound(1), TimeOut(0), TimeOut(1), Suspect(0),
         Suspect(1), Leave(0), Leave(1), EmptyDisk(0), EmptyDisk(1), BackUpDisk(0), BackUpDisk(1), OldDisk, HoldUpAsk(0),
         HoldUpAsk(1), HoldUpAnnouncement, Failover, BackUpStore, RestoreStore, CopiedDisk, MoveDisks,
+        Damage(0), Damage(1), DamageBoth, LoseEnd(0), LoseEnd(1),
     ];
 
     /// Both have just started. If it `was_lone`, the site has one batch, on the disk of `b`.
@@ -125,6 +136,8 @@ impl World {
             unwitting: None,
             is_hasty: false,
             has_lost_a_disk: false,
+            has_two_bad_disks: false,
+            lost_end: 2,
             acknowledged: Some(log),
             has_two_answers: false,
             batches_left: BATCHES,
@@ -144,9 +157,14 @@ impl World {
         self
     }
 
-    /// An old disk's process may give up waiting before it has heard its partner and a coordinator. That is the one stated bias.
+    /// An old disk's process may give up waiting before it has heard its partner and a coordinator. That is a stated bias.
     pub fn with_hasty_old_disks(self) -> Self {
         Self { is_hasty: true, ..self }
+    }
+
+    /// A log may lose only its last batch, and then looks like one that never got it. That is a stated bias too.
+    pub fn with_short_lost_ends(self) -> Self {
+        Self { lost_end: 1, ..self }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -169,6 +187,9 @@ impl World {
             let acts_alone = node.engine.is_some() && !node.needs_partner();
             if (is_trusted || acts_alone) && !node.directory.log.starts_with(acknowledged) {
                 return Err(format!("member {index} lacks an acknowledged batch"));
+            }
+            if node.engine.is_some() && node.directory.is_damaged {
+                return Err(format!("member {index} serves from a damaged disk, and the other is sound"));
             }
         }
         if self.nodes.iter().all(|node| node.engine.is_some() && !node.needs_partner()) {
@@ -197,6 +218,12 @@ impl World {
             next.nodes[*index].link.as_ref().is_some_and(|end| end.is_following || end.is_feeding)
         };
         next.unwitting = next.unwitting.filter(|index| !has_met(index));
+        // Damage is mended before a member follows or serves. It may serve only for want of a better disk.
+        let has_no_better = next.has_two_bad_disks || next.acknowledged.is_none();
+        for Node { directory, engine, link, .. } in &mut next.nodes {
+            let is_following = link.as_ref().is_some_and(|end| end.is_following);
+            directory.is_damaged &= !(is_following || (engine.is_some() && has_no_better));
+        }
         Some(next)
     }
 
@@ -310,10 +337,23 @@ impl World {
         Some(())
     }
 
-    /// Whether nothing but an operator could change anything.
+    /// Whether the store's set is of these two disks, and no earlier process can still change it.
+    fn lists_both(&self) -> bool {
+        let is_listed = |node: &Node| {
+            self.set_of_two().is_some_and(|set| set.disks().any(|disk| disk == node.directory.saved.disk))
+        };
+        self.late_ask.is_none() && self.nodes.iter().all(is_listed)
+    }
+
+    fn set_of_two(&self) -> Option<InSyncSet> {
+        self.stored.set.filter(|set| set.generation > self.stored.era && set.standby.is_some())
+    }
+
+    /// Whether nothing but an operator could change anything. Two bad disks of one set must need none.
     fn is_stuck(&self) -> bool {
         let mut others = Self::STEPS.into_iter().filter(|step| !matches!(step, AcceptLoss(_)));
         self.has_lost_a_disk
+            && !(self.has_two_bad_disks && self.set_of_two().is_some())
             && self.nodes.iter().all(|node| !node.directory.saved.is_in_sync())
             && others.all(|step| self.after(step).is_none_or(|next| next == *self))
     }
@@ -377,6 +417,12 @@ impl World {
         self.has_lost_a_disk = true;
     }
 
+    fn damage(&mut self, index: usize) {
+        self.nodes[index].kill();
+        let directory = &mut self.nodes[index].directory;
+        (directory.is_damaged, directory.is_unsynced, self.has_lost_a_disk) = (true, false, true);
+    }
+
     fn suffer(&mut self, fault: Step) -> Option<()> {
         match fault {
             Kill(index) if self.nodes[index].member.is_some() => self.nodes[index].kill(),
@@ -430,6 +476,20 @@ impl World {
             }
             MoveDisks if !self.has_lost_a_disk => {
                 (0..2).for_each(|index| self.start_on_copy(index, self.nodes[index].directory.clone()));
+            }
+            Damage(_) | DamageBoth | LoseEnd(_) if self.has_lost_a_disk || !self.lists_both() => return None,
+            Damage(index) => self.damage(index),
+            DamageBoth => {
+                (0..2).for_each(|index| self.damage(index));
+                self.has_two_bad_disks = true;
+            }
+            LoseEnd(index) => {
+                let kept = self.nodes[1 - index].directory.log.len().checked_sub(self.lost_end)?;
+                self.damage(1 - index);
+                self.nodes[index].kill();
+                self.nodes[index].directory.log.truncate(kept);
+                self.nodes[index].directory.is_unsynced = false;
+                (self.unwitting, self.has_two_bad_disks) = (Some(index), true);
             }
             HoldUpAsk(index) if self.late_ask.is_none() => {
                 self.late_ask = Some(self.nodes[index].member.as_ref()?.ask()?)

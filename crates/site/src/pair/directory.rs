@@ -52,6 +52,8 @@ pub struct Opened {
     pub kept: Slots<Kept>,
     /// Where its log ends.
     pub position: u64,
+    /// Where it ends without its last group, which may never have been acknowledged.
+    pub acknowledged: u64,
     /// Whether its log may lack batches that the partner's has.
     pub may_have_holes: bool,
 }
@@ -60,7 +62,7 @@ pub struct Opened {
 pub fn open(args: &SiteArgs, member: MemberId) -> anyhow::Result<Opened> {
     let data = &args.data;
     files::create_dir(&data.join(LOG_DIR))?;
-    let (position, birth) = (position(data)?, Birth::of_state(data)?);
+    let ((acknowledged, position), birth) = (ends(data)?, Birth::of_state(data)?);
     owner::claim(data, &args.name, position > 0)?;
     let fresh = Saved::new(Disk { member, id: rand::random() }, position > 0);
     let mut kept = Slots::open(&data.join(FILE), || Kept { saved: fresh, birth: None })?;
@@ -85,7 +87,7 @@ pub fn open(args: &SiteArgs, member: MemberId) -> anyhow::Result<Opened> {
     let may_have_holes = is_damaged || (saved.is_alone() && saved.set != Some(InSyncSet::first(saved.disk)));
     let saved = if is_copy || is_damaged { saved.disowned(rand::random()) } else { saved };
     kept.save(|kept| *kept = Kept { saved, birth: Some(birth) })?;
-    Ok(Opened { kept, position, may_have_holes })
+    Ok(Opened { kept, position, acknowledged, may_have_holes })
 }
 
 fn is_damaged(data: &Path) -> io::Result<bool> {
@@ -117,14 +119,20 @@ pub fn check_alone(data: &Path) -> anyhow::Result<()> {
 
 /// The last batch that the log holds or has removed.
 pub fn position(data: &Path) -> io::Result<u64> {
+    ends(data).map(|(_, position)| position)
+}
+
+/// The same without the log's last group, and with it.
+fn ends(data: &Path) -> io::Result<(u64, u64)> {
     let mut buffer = Vec::new();
     for segment in Segment::list(&data.join(LOG_DIR))?.iter().rev() {
         segment.read(&mut buffer)?;
         if let Some(group) = Contents::parse(&buffer).groups.last() {
-            return Ok(group.span().last);
+            return Ok((group.first.saturating_sub(1), group.span().last));
         }
     }
-    Ok(StateFile::open(&data.join(STATE_FILE))?.get().removed.unwrap_or_default().position)
+    let removed = StateFile::open(&data.join(STATE_FILE))?.get().removed.unwrap_or_default().position;
+    Ok((removed, removed))
 }
 
 /// A segment's first bytes.

@@ -78,7 +78,7 @@ impl Driver {
     pub fn new(
         site: Arc<Setting>,
         url: String,
-        Opened { kept, position, may_have_holes }: Opened,
+        Opened { kept, position, acknowledged, may_have_holes }: Opened,
         front: Arc<Front>,
         asks: Vec<Asks>,
         events: Events,
@@ -93,7 +93,7 @@ impl Driver {
         site.runtime.spawn(mender.clone().watch());
         Self {
             announcements: vec![None; site.args.coordinators.len()],
-            member: Member::new(kept.get().saved, position, rand::random()),
+            member: Member::new(kept.get().saved, position, rand::random()).with_acknowledged(acknowledged),
             watchdog: Watchdog::new(now_ms()),
             site,
             url,

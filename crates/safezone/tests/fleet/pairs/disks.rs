@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use safezone_lab::cluster::{Node, wait_until};
+use safezone_lab::cluster::{Node, Party, wait_until};
 
 use super::rig::{COORDINATOR, MEMBERS, PATIENCE, Rig, spec};
 use crate::harness::safezone;
@@ -31,6 +31,64 @@ async fn while_its_partner_is_down_a_member_goes_on_from_its_own_disk_and_not_fr
         rig.put_back(member, &copy);
         rig.cluster.restart(member).await.unwrap();
     }
+    rig.whole().await;
+    rig.assert_counted_once_at(&MEMBERS).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_that_passes_for_the_members_own_gives_way_to_the_longer_log_even_of_a_copy() {
+    let mut rig = Rig::start(spec()).await;
+    for (nth, is_copied) in [(0, false), (1, false), (0, true), (1, true)] {
+        let members = rig.whole().await;
+        let (old, partner) = (members[nth], members[1 - nth]);
+        // With no coordinator the set stays as it is, and no leader learns how long the log is.
+        rig.kill_coordinators();
+        let backup = rig.back_up(old).await;
+        rig.flows().await;
+        rig.flows().await;
+        rig.cluster[partner].kill();
+        rig.roll_back(old, &backup);
+        if is_copied {
+            let copy = rig.back_up(partner).await;
+            rig.put_back(partner, &copy);
+        }
+        rig.cluster.restart(old).await.unwrap();
+        rig.refuses(old, "neither a partner that is in sync nor a leader").await;
+
+        // It would be given the lead if it reached a leader before it met its partner.
+        rig.cluster.network().partition(|from, to| {
+            [(from, to), (to, from)].contains(&(Party::Member(old), Party::Coordinator(0)))
+        });
+        rig.cluster.restart(partner).await.unwrap();
+        rig.cluster.restart(COORDINATOR).await.unwrap();
+        rig.flows().await;
+        rig.cluster.network().heal();
+    }
+    rig.whole().await;
+    rig.assert_counted_once_at(&MEMBERS).await;
+}
+
+#[tokio::test]
+async fn two_damaged_members_mend_each_other_although_one_starts_twice() {
+    let mut rig = Rig::start(spec()).await;
+    for _ in 0..4 {
+        rig.whole().await;
+    }
+    let members = rig.kill_both().await;
+    for (member, thirds) in members.into_iter().zip([1, 2]) {
+        let segments = rig.cluster[member].entry.data.join("log").read_dir().unwrap();
+        let paths = segments.map(|entry| entry.unwrap().path());
+        let segment = paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+        let mut bytes = fs::read(&segment).unwrap();
+        let at = bytes.iter().rposition(|byte| *byte != 0).unwrap() * thirds / 3;
+        bytes[at] ^= 0xff;
+        fs::write(segment, bytes).unwrap();
+    }
+    for _ in 0..2 {
+        rig.cluster.restart(members[0]).await.unwrap();
+        rig.refuses(members[0], "is damaged").await;
+    }
+    rig.cluster.restart(members[1]).await.unwrap();
     rig.whole().await;
     rig.assert_counted_once_at(&MEMBERS).await;
 }

@@ -210,6 +210,15 @@ impl Rig {
         fs::rename(backup, &self.cluster[node].entry.data).unwrap();
     }
 
+    /// The same, but the state's file stays the very one that it was. So it passes for the node's own disk, as a snapshot does.
+    pub fn roll_back(&mut self, node: Node, backup: &std::path::Path) {
+        self.cluster[node].kill();
+        let state = self.cluster[node].entry.data.join("state");
+        fs::write(&state, fs::read(backup.join("state")).unwrap()).unwrap();
+        fs::rename(state, backup.join("state")).unwrap();
+        self.put_back(node, backup);
+    }
+
     pub fn kill_coordinators(&mut self) {
         self.cluster.nodes(Role::Coordinator).into_iter().for_each(|node| self.cluster[node].kill());
     }
