@@ -194,3 +194,51 @@ fn resume(copy: &mut StreamCopy, Resumption { entries, digest }: Resumption) -> 
     }
     Ok(CatchUp { changes, digest, statements })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::ledger::{Direction, Hashing, Mode, Reply, Rows, Update};
+    use crate::wire::ledger::SiteCodec;
+
+    const LAYOUT: Layout = Layout { hashing: Hashing { secret: 7, bits: 26 }, dims: 2, pushes_all: false };
+
+    /// Whether a standby that had all before a frame of so many statements is sent that frame.
+    fn is_mirrored(statements: u32, is_reply: bool) -> bool {
+        let (mut recorder, mut site) = (Recorder::new(LAYOUT), SiteCodec::new(LAYOUT.hashing, LAYOUT.dims));
+        let buckets = (0..statements).map(|nth| nth * 400 + nth.wrapping_mul(nth) % 397);
+        let update = |statement: Statement| Update {
+            changes: buckets.clone().map(|bucket| (bucket, statement.clone())).collect(),
+            ..Update::default()
+        };
+        let frame = if is_reply {
+            let directives = buckets.clone().map(|bucket| (bucket, Mode::Push)).collect();
+            let request = Request::Direct(Direction { directives, ..Direction::default() });
+            site.decode(&recorder.copy.codec.encode(&request)).unwrap();
+            Frame::Reply(Reply { update: update(Statement::Pushes(Rows::default())), ..Reply::default() })
+        } else {
+            Frame::Update(update(Statement::Owes { key: None, floor: -1 }))
+        };
+        let before = recorder.copy().transcript.mark();
+        recorder.begin_report(1 << 20, &mut Stream::default()).unwrap();
+        assert!(
+            recorder.decode(&site.encode(&frame)).unwrap() == Some(frame),
+            "the leader has it either way"
+        );
+
+        // A snapshot has this mark, so a standby can go on from one.
+        let transcript = &recorder.copy().transcript;
+        assert_ne!(transcript.mark(), before);
+        assert_eq!(transcript.since(transcript.mark()), Some(Vec::new()));
+        transcript.since(before).is_some()
+    }
+
+    /// No reply goes in parts, and no update from a site of an earlier release.
+    #[test]
+    fn a_frame_that_would_keep_a_standby_from_its_pings_is_not_mirrored() {
+        for is_reply in [false, true] {
+            assert!(is_mirrored(131_072, is_reply));
+            assert!(!is_mirrored(131_073, is_reply));
+        }
+    }
+}
