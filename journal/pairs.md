@@ -43,6 +43,7 @@ Found by the model:
 | in sync | 1 | in every order | 122,897 |
 | in sync | 3 | in order, with each fault at any moment | 2,801,287 |
 | in sync, with copied and moved disks among the faults (`90d656df`) | 3 | the same | 3,361,603 |
+| in sync, with damaged disks and lost ends too | 3 | the same | 4,523,146 |
 | two empty disks | 2 | the same | 699,700 |
 | a lone site's disk and an empty one | 2 | the same | 799,696 |
 
@@ -158,6 +159,22 @@ A member on an old disk that reaches a leader before it meets its partner still 
 - The plan `first/2-pairs` has been `2-pairs` since `90d656df`, and `first/` is only for known failures. What it had lost was its snapshots, so `2-pairs-snapshots` is the same plan with even ages.
 - `an_old_disk_that_passes_for_the_members_own_gives_way_to_the_longer_log_even_of_a_copy` rolls back either member and keeps its state's inode.
 - `a_frame_that_would_keep_a_standby_from_its_pings_is_not_mirrored` is back, as a test of the leader's recorder with an update and a reply. It runs no standby.
+
+### What was run
+
+All of this was on the final code, in a development build, on three cores at idle priority.
+
+| Run | Outcome |
+|---|---|
+| The model's six tests, and `PAIR_FAULTS=3 PAIR_DELAYS=0` from a pair in sync | They pass. The deep run has 4,523,146 states |
+| The protocol's unit tests, and the other crates' with `pair` or `mirrored` in their names, which include the simulator's first 48 fleets of pairs | They pass |
+| The ten fleet tests of pairs, one at a time, on a disk in memory | They pass. The two new ones passed five runs of five, and take 29 s together |
+| The outside check's script: a cut log beside a copy four times, and two damaged disks with a second start twice | SAFE with all 1,000 records, with nothing set aside and no `accept-loss`. In none of the four did the member notice its cut |
+| The plans `2-pairs` and `2-pairs-snapshots`, which are the only ones with pairs | They pass, under their one timing |
+| Formatting, clippy, and the checks of links and of planted bugs | They pass |
+
+The replay of all saved plans was stopped after eight minutes with no result. These were not run: the protocol's stories and its other integration tests, the rest of the suite, the fault scripts, `checks/pairs.py`, fresh seeds, a release build, members of two releases, and a real disk.
+The simulator has no damaged disks and does not tell a member what was acknowledged, so only the model and the real processes reach the new way to win. Nobody but its author has checked this change.
 
 ## A disk that is lost beside a restore
 
