@@ -222,7 +222,12 @@ impl CoordinatorClock {
             return;
         }
         let (has_waited, before) = (self.is_ready(machine), self.clock.offset_ms(machine));
-        let mut times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
+        // A guess from before the store's last time is wrong. The wall clock that it was taken from may have been set since.
+        let floor_ms = last_ms.cast_signed() - machine.steady_ms.cast_signed();
+        let is_refuted = |vote: &Vote| !vote.is_set && vote.time.behind(floor_ms).is_some();
+        let mut times = Vec::from_iter(
+            self.votes.values().map(|vote| if is_refuted(vote) { vote.wall } else { vote.time }),
+        );
         // A node on a jammed link can confirm no time, and must not keep the others from a majority. See the plan `900003299`.
         // But it keeps its vote against a time that it rules out. See `slow_sites_still_outvote_a_time_that_they_rule_out`.
         if has_waited {

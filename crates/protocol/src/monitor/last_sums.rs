@@ -118,6 +118,7 @@ impl Word {
         LastWord {
             all_sites: Rows::default(),
             nameless_debts: None,
+            is_past_loss: false,
             tick,
             log,
             gaps,
@@ -251,7 +252,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// Whether what the store has is outdated, since this was last asked.
     pub fn take_news_of_sums(&mut self) -> bool {
-        self.absences.words.take_news()
+        std::mem::take(&mut self.absences.words.has_news)
     }
 
     /// Adds what it knows to `all`, which must have its names by now.

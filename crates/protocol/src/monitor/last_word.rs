@@ -12,6 +12,8 @@ pub(crate) struct LastWord {
     /// What those sums already lacked.
     pub gaps: Gaps,
     pub sums: Rows,
+    /// Whether the last loss of the site's input had left every window by then. Not stored.
+    pub is_past_loss: bool,
     /// What the site added to the margins of other keys. A positive floor is in
     /// [harmless records](safezone_zones::KeyZones::harmless_record), since a limit may be edited while the site is away.
     /// A negative one is a margin of the default zone.

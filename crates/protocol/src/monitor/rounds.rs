@@ -82,6 +82,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
                     })
                     .cloned(),
             );
+            let reach = self.subject.names.rule().reach_ticks();
+            word.is_past_loss = scope.last_loss(site).is_some_and(|through| word.tick >= through + reach);
             self.absences.words.add(self.subject.names.rule(), site, word, now.tick());
         }
     }
@@ -136,7 +138,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             lacks_openings_through: lacks_openings_through(self.rule(), tick, at_hand.len(), &gaps),
         };
         if round.is_of_all_keys {
-            self.absences.words.note_round(tick);
+            self.absences.words.has_news |= tick <= self.unsettled_through;
             self.extend_cover(now, &round, basis.flaw.clone());
         }
         if !matches!(round.source, Source::Past) {
@@ -154,7 +156,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         self.follow_absences(&round, &basis, scope, (&at_hand, &gaps));
         let has_met_all = round.is_of_all_keys && !is_void && !scope.present.is_empty();
-        self.keys.begin(&mut round, &basis, has_met_all.then_some(self.absences.serial()));
+        self.keys.begin(&mut round, &basis, has_met_all.then_some(self.absences.serial));
         Work::judging(round, basis)
     }
 

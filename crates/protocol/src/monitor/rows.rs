@@ -56,6 +56,11 @@ impl<Number: Copy, Row: AsRef<[Number]>> FromIterator<(KeyId, Row)> for Rows<Num
     }
 }
 
+/// Whether some sums have a value under zero.
+pub(super) fn is_negative(rule: &Rule, sums: &[i128]) -> bool {
+    rule.condition.estimate(sums).is_some_and(|it| it < 0.0)
+}
+
 /// How many times the covered part of a window goes into the `uncovered` part. With nothing covered there is no telling.
 pub(super) fn stretch(uncovered: f64) -> f64 {
     if uncovered < 1.0 { uncovered / (1.0 - uncovered) } else { 0.0 }

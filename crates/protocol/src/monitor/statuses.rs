@@ -113,9 +113,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 changes.states.append(&mut news.states);
                 if news.has_change {
                     let rounds = if self.rule().is_keyed() { 2 } else { 0 };
-                    self.absences
-                        .words
-                        .note_change(self.keys.round() + rounds * self.subject.cadence.interval);
+                    self.unsettled_through = self.keys.round() + rounds * self.subject.cadence.interval;
+                    self.absences.words.has_news = true;
                 }
             }
         }

@@ -35,6 +35,8 @@ pub(crate) struct Doubts {
     gaps: BTreeMap<RuleIndex, BTreeMap<SiteId, Gaps>>,
     /// The last tick of the input that each present site was found to have lost. It may not know that yet.
     losses: Vec<(SiteId, Tick)>,
+    /// The last tick of the input that each site was found to have lost, whether or not it is present.
+    pub last_losses: BTreeMap<SiteId, Tick>,
     /// The logs that have been put back to an older copy, and when that copy was started.
     pub(super) replaced_logs: BTreeMap<SiteId, (LogId, Tick)>,
 }

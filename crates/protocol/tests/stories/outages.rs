@@ -1,6 +1,7 @@
 //! A total that fires `below` pages for an outage, and not for a restart, whatever leaders and edits come between.
 //! Each story is told of a plain rule and of a keyed one.
 
+use crate::absences::{set_totals, staged};
 use crate::incidents::told;
 use crate::stage::{KEYED_CONFIG, Stage};
 
@@ -168,5 +169,29 @@ fn a_new_rule_goes_by_the_last_word_that_a_dead_site_gave_another_rule_with_the_
         stage.apply_rules(PLAIN);
         stage.run_to(50.0);
         assert_eq!(told(&stage), pages);
+    }
+}
+
+/// The total is 50 over its limit. Site 0 has a large negative part, and returns after site 2 has left, with a hole or with none.
+#[test]
+fn a_negative_part_that_returns_is_no_fall_of_the_total_that_a_later_site_left() {
+    for has_hole in [false, true] {
+        let config = PLAIN.replace("'10s'", "'10m'");
+        let mut stage = staged(&config, [-1_500, 1_500, 300]);
+        stage.stop(0);
+        stage.run_to(50.0);
+        stage.apply_rules(&config.replace("250", "251"));
+        stage.run_to(60.0);
+        stage.stop(2);
+        stage.run_to(75.0);
+        has_hole.then(|| stage.note_downtime(0, 45_000));
+        let own = if has_hole { -1_300 } else { -1_500 };
+        set_totals(&mut stage, [own, 1_490, 300]);
+        stage.restart(0);
+        stage.run_to(95.0);
+        assert_eq!(told(&stage), [""; 0], "{has_hole}");
+        set_totals(&mut stage, [own, 1_200, 300]);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing"], "{has_hole}");
     }
 }

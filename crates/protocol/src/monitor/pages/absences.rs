@@ -51,7 +51,7 @@ pub(in crate::monitor) struct Absences {
     pub words: LastWords,
     by_site: BTreeMap<SiteId, Absence>,
     /// That of the last absence to begin.
-    serial: u64,
+    pub serial: u64,
     /// An earlier leader has judged every alert through this tick, and stored its verdicts.
     judged_through: Tick,
     /// Whether the store had no last sums for this monitor. A leader that stored none has stored no verdicts either.
@@ -198,10 +198,6 @@ fn is_of_youth(gap: &Gap) -> bool {
 }
 
 impl Absences {
-    pub fn serial(&self) -> u64 {
-        self.serial
-    }
-
     /// An earlier leader has judged every alert through this tick.
     pub fn go_on_from(&mut self, tick: Tick) {
         self.judged_through = if self.lacks_verdicts { Tick(0) } else { tick };

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 
-use crate::monitor::rows::{KeyId, Rows, add_scaled, stretch};
-use crate::monitor::{LastWord, difference};
+use crate::monitor::rows::{KeyId, Rows, add_scaled, is_negative, stretch};
+use crate::monitor::{LastWord, add_up, difference};
 use crate::{Caveat, SiteId, Tick};
 
 /// The last words of one monitor's sites.
@@ -19,9 +19,8 @@ pub(in crate::monitor) struct LastWords {
     former: (BTreeMap<SiteId, LastWord>, Tick),
     /// The floors that sites at hand had lent before their last absence, or to an earlier monitor, and until when those count.
     lent: BTreeMap<SiteId, (Tick, Rows<f64>)>,
-    has_news: bool,
-    /// See [`Self::note_change`].
-    unsettled_through: Tick,
+    /// Whether the store should have the sites' sums again.
+    pub has_news: bool,
 }
 
 impl LastWords {
@@ -31,21 +30,6 @@ impl LastWords {
 
     pub fn iter(&self) -> impl Iterator<Item = (SiteId, &LastWord, Tick)> {
         self.by_site.iter().map(|(site, (word, since))| (*site, word, *since))
-    }
-
-    /// Whether the store should have the sites' sums again, since this was last asked.
-    pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
-    }
-
-    /// An alert has changed, so the sums that the store has may be on the other side. Sites go on to push a key's sums
-    /// until the round at `settled`.
-    pub fn note_change(&mut self, settled: Tick) {
-        (self.has_news, self.unsettled_through) = (true, settled);
-    }
-
-    pub fn note_round(&mut self, tick: Tick) {
-        self.has_news |= tick <= self.unsettled_through;
     }
 
     /// Makes a site's last word count from `since` on.
@@ -86,9 +70,8 @@ impl LastWords {
     pub fn filled(&self, rule: &Rule, site: SiteId, mut word: LastWord) -> Option<LastWord> {
         let old = self.of(site).map(|(word, _)| word);
         // A site on a new disk learns of its loss from the leader, and takes its first sums for complete.
-        let says_less = |old: &LastWord| {
-            word.tick <= old.tick || (word.log != old.log && !word.gaps.has(&Caveat::LostInput))
-        };
+        let may_hide_loss = !word.is_past_loss && !word.gaps.has(&Caveat::LostInput);
+        let says_less = |old: &LastWord| word.tick <= old.tick || (word.log != old.log && may_hide_loss);
         if word.gaps.has(&Caveat::Filling) || old.is_some_and(says_less) {
             return None;
         }
@@ -165,13 +148,13 @@ impl LastWords {
         let dropped = Vec::from_iter(dropped);
         for (kept, kept_since) in self.by_site.values_mut().filter(|(kept, _)| !kept.totals.is_empty()) {
             // One that was unseen as this one left shows nothing of how a total has fallen since. A negative part stays in
-            // the total, or its return would look like a fall.
-            let was_unseen = kept.totals_tick.min(*kept_since)..=*kept_since;
-            for (_, (other, _)) in dropped.iter().filter(|(_, (_, since))| was_unseen.contains(since)) {
-                let less = |(key, total): (KeyId, &[i128])| {
-                    let is_negative = |part| rule.condition.estimate(part).is_some_and(|it| it < 0.0);
-                    let part = other.part_of_totals(key).filter(|part| !is_negative(part));
-                    (key, part.map_or(total.to_vec(), |part| difference(total, part)))
+            // the total, or is added if it had left by then, or its return would look like a fall.
+            for (_, (other, since)) in dropped.iter().filter(|(_, (_, since))| since <= kept_since) {
+                let was_in_total = *since >= kept.totals_tick.min(*kept_since);
+                let part = |key| other.part_of_totals(key).filter(|it| is_negative(rule, it) != was_in_total);
+                let less = |(key, total): (KeyId, &[i128])| match part(key) {
+                    Some(part) if was_in_total => (key, difference(total, part)),
+                    part => (key, add_up(total.len(), part.into_iter().chain([total]))),
                 };
                 kept.totals = kept.totals.iter().map(less).collect();
             }

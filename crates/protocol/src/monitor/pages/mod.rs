@@ -23,4 +23,4 @@ mod values;
 
 pub(super) use self::absences::{Absences, Lacks, Run, memory_ticks};
 pub(super) use self::machine::{Evidence, Found, Grade, Sides, Waits, next};
-pub(super) use self::values::{Level, Values, Word};
+pub(super) use self::values::{Level, Onset, Values, Word};

@@ -5,14 +5,14 @@ use std::iter::repeat;
 
 use itertools::{Itertools, izip};
 use safezone_rules::Rule;
-use safezone_zones::{Finding, Undefined};
+use safezone_zones::{Finding, Limit, Undefined};
 
 use super::absences::{Absent, Lacks, Run};
 use super::machine::first_opened;
 use crate::message::Goal;
 use crate::monitor::evidence::{excess_under, fires_on_silence};
 use crate::monitor::prover::Crowded;
-use crate::monitor::rows::{KeyId, add_scaled, stretch};
+use crate::monitor::rows::{KeyId, add_scaled, is_negative, stretch};
 use crate::monitor::{add_up, difference};
 use crate::store::Track;
 use crate::{Bounds, Cut, SiteId, Tick};
@@ -54,6 +54,8 @@ pub(in crate::monitor) struct Values<'a> {
     pub met: u64,
     /// Its sums at its last cut, and that cut.
     pub last: Option<(&'a [i128], &'a Cut)>,
+    /// See [`Self::have_others_worsened`].
+    pub has_worsened: bool,
     /// The sites of its run that have a last word of it.
     pub words: OnceCell<Vec<(&'a Absent<'a>, Word<'a>)>>,
 }
@@ -178,13 +180,16 @@ impl<'a> Values<'a> {
             // Rule 4.
             let has_run_out = absent.has_run_out && (is_low || !self.has_left_during(absent, track));
             let weights = absent.weights(self.run, has_run_out);
+            let most = weights.iter().copied().fold(0.0, f64::max);
             match *word {
                 Word::Sums(_) if self.lacks_its_past(absent) => {}
                 Word::Sums(_) if is_low && self.have_others_halved(absent, &others) => {}
                 Word::Sums(word) => add_scaled(self.rule, &mut sums, word, weights.iter().copied()),
-                Word::Floor(floor) => floors.push(floor * weights.iter().copied().fold(0.0, f64::max)),
+                // A floor is of all windows together, and the hole of a site that is stretched has been filled.
+                Word::Floor(_) if !absent.is_missing && most < 1.0 && self.is_evened(absent) => {}
+                Word::Floor(floor) => floors.push(floor * most),
             }
-            is_known |= weights.iter().any(|weight| *weight > 0.0);
+            is_known |= most > 0.0;
         }
         is_known.then_some((sums, floors))
     }
@@ -199,16 +204,16 @@ impl<'a> Values<'a> {
         past.map(|(.., sum)| *sum).all_equal_value() == Ok(0)
     }
 
-    /// Stretches the `returned` sites over their holes. A hole tilts a comparison of windows, so there a site with no last sums
-    /// to fill it with is stretched too, or is left out of every window if it lacks one whole.
+    /// Whether a site's hole tilts a comparison of windows, and it has no last sums to fill that with.
+    fn is_evened(&self, absent: &'a Absent<'a>) -> bool {
+        let has_sums = || matches!(self.words_of(absent).next(), Some(Word::Sums(_)));
+        !self.rule.windows.iter().all_equal() && (!has_sums() || self.lacks_its_past(absent))
+    }
+
+    /// Stretches those and the `returned` sites over their holes. One that lacks a whole window is left out of every window.
     fn even_out(&self, sums: &mut Vec<i128>, except: &[SiteId], returned: &[SiteId]) {
-        let compares = !self.rule.windows.iter().all_equal();
-        let has_sums =
-            |it| matches!(self.words_of(it).next(), Some(Word::Sums(_))) && !self.lacks_its_past(it);
-        let all = self.absent().take_while(|_| compares || !returned.is_empty());
-        for absent in
-            all.filter(|it| !is_in(except, it) && (is_in(returned, it) || compares && !has_sums(it)))
-        {
+        let all = self.absent().take_while(|_| !returned.is_empty() || !self.rule.windows.iter().all_equal());
+        for absent in all.filter(|it| !is_in(except, it) && (is_in(returned, it) || self.is_evened(it))) {
             let Some(own) = self.lacks.part(absent.site, self.key) else { continue };
             let uncovered = absent.weights(self.run, absent.has_run_out);
             if uncovered.iter().any(|part| *part >= 1.0) {
@@ -234,13 +239,28 @@ impl<'a> Values<'a> {
             && values.is_some_and(|((all, then), now)| then > 0.0 && 2.0 * then >= all && 2.0 * now < then)
     }
 
+    /// Rule 4: whether the sites that lack nothing have doubled their value since a crossing's `onset`, or halved it under
+    /// `below`. A site that comes or goes moves that value too, so the onset is then noted afresh.
+    pub fn have_others_worsened(&self, onset: &mut Option<Box<Onset>>) -> bool {
+        let whole = self.lacks.at_hand().count() - self.absent().filter(|it| !it.is_missing).count();
+        let sites = (self.lacks.serial, whole, self.crowded.0.sites.len());
+        let Some(now) = self.rule.condition.estimate(&self.others().0) else { return false };
+        onset.take_if(|it| it.0 != sites);
+        let then = onset.get_or_insert_with(|| Box::new((sites, now))).1;
+        match self.rule.condition.limit {
+            Limit::Above(limit) => then.max(limit) > 0.0 && now > 2.0 * then.max(limit),
+            Limit::Below(limit) => then.min(limit) > 0.0 && 2.0 * now < then.min(limit),
+        }
+    }
+
     fn others(&self) -> Others {
         let at_hand = self.absent().filter_map(|it| self.lacks.part(it.site, self.key));
         let now = difference(self.sums, &add_up(self.sums.len(), at_hand));
-        // A site at hand has been a part of every total.
+        // A site at hand is taken for a part of every total. It may have been away, so a negative one is not taken out.
         let since = |it: &Absent<'_>| if self.lacks.is_at_hand(it.site) { Tick(u64::MAX) } else { it.left };
         let part = |it: &Absent<'_>| Some((since(it), it.word?.part_of_totals(self.key)?.to_vec()));
         let mut theirs = Vec::from_iter(self.absent().filter_map(part));
+        theirs.retain(|(since, part)| *since < Tick(u64::MAX) || !is_negative(self.rule, part));
         theirs.sort_by_key(|(since, _)| std::cmp::Reverse(*since));
         for nth in 1..theirs.len() {
             theirs[nth].1 = add_up(now.len(), [&theirs[nth - 1].1[..], &theirs[nth].1]);
@@ -296,6 +316,9 @@ impl<'a> Values<'a> {
 fn is_in(sites: &[SiteId], absent: &Absent<'_>) -> bool {
     sites.binary_search(&absent.site).is_ok()
 }
+
+/// What tells the sites that lacked nothing at a cut from any others, and their value.
+pub(in crate::monitor) type Onset = ((u64, usize, usize), f64);
 
 /// See [`Values::have_others_halved`].
 type Others = (Vec<i128>, Vec<(Tick, Vec<i128>)>);
@@ -397,9 +420,9 @@ impl<'a> Values<'a> {
     }
 
     pub fn still_explains(&self, site: SiteId, since: Tick, lease: u64) -> bool {
-        let may_be_lacking =
-            if self.is_crowded(site) { self.may_lack_enough(since, lease) } else { self.get(site).is_some() };
-        may_be_lacking && self.tick() < since + self.rule.unseen_for_ticks()
+        let may_do = self.get(site).is_some() && !self.has_worsened;
+        let may_do = if self.is_crowded(site) { self.may_lack_enough(since, lease) } else { may_do };
+        may_do && self.tick() < since + self.rule.unseen_for_ticks()
     }
 
     /// Whether the records that full sites have turned away could take the value back. A site is asked for room as the key

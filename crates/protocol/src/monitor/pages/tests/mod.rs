@@ -14,7 +14,9 @@ use hashbrown::HashSet;
 use itertools::iproduct;
 use safezone_rules::{Rule, RuleSet};
 
-use self::model::{Kind, LEASE, Model, Presence, SITES, Setting, Side, Site, Stage, UNSEEN_FOR, View, add};
+use self::model::{
+    Kind, LEASE, Model, Presence, SITES, Setting, Side, Site, Stage, Sums, UNSEEN_FOR, View, add,
+};
 use super::Absences;
 use crate::monitor::rows::Rows;
 use crate::monitor::watch::{Basis, KeySums, Watch};
@@ -64,6 +66,8 @@ struct World {
     sites: [Site; SITES],
     status: Model,
     page: Model,
+    /// The seen sums when this leader first found them across over the sites that it sees now, with no page open.
+    onset: Option<Sums>,
 }
 
 #[derive(Clone)]
@@ -184,9 +188,22 @@ impl Search {
         }
         self.judge(&mut next);
         let is_whole = next.world.sites.iter().all(|it| it.presence != Presence::Missing);
-        let World { sites, status, page, .. } = &mut next.world;
-        let mut view =
-            View { sites: *sites, is_for_page: false, others_before, may_open: true, may_end: true };
+        let World { sites, status, page, onset, .. } = &mut next.world;
+        let seen = add(sites.iter().filter(|it| it.presence == Presence::Seen).filter_map(|it| it.sums));
+        let may_be_explained = self.setting.side(seen) == Some(Side::Across)
+            && sites.iter().any(|it| it.presence != Presence::Seen)
+            && (status.stage, page.stage) != (Stage::Open, Stage::Open);
+        let kept = onset.filter(|_| event.moves.is_none() && event.takeover.is_none());
+        *onset = kept.or(Some(seen)).filter(|_| may_be_explained);
+        let has_worsened = onset.is_some_and(|then| self.setting.has_worsened(then, seen));
+        let mut view = View {
+            sites: *sites,
+            is_for_page: false,
+            others_before,
+            has_worsened,
+            may_open: true,
+            may_end: true,
+        };
         (_, view.may_end) = status.step(self.setting, &view);
         (view.is_for_page, view.may_open) = (true, status.fires(self.setting, is_whole));
         let (has_paged, _) = page.step(self.setting, &view);

@@ -63,6 +63,11 @@ impl Setting {
             [self.limits().into_iter().filter(|it| is_beyond(*it)).count()];
         (self.kind != Kind::MeanAbove || records > 0).then_some(side)
     }
+
+    /// Whether a value that has been across over the same sites has doubled, or halved if it is a low total.
+    pub fn has_worsened(self, [_, then]: Sums, [_, now]: Sums) -> bool {
+        if self.kind == Kind::TotalBelow { 2 * now < then } else { now > 2 * then }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -122,6 +127,8 @@ pub struct View {
     pub is_for_page: bool,
     /// The sums at the last step, less those of the sites that have just left, if this leader had them.
     pub others_before: Option<Sums>,
+    /// See [`Setting::has_worsened`].
+    pub has_worsened: bool,
     pub may_open: bool,
     pub may_end: bool,
 }
@@ -178,6 +185,7 @@ impl Model {
                 && may_be_across
                 && unseen[nth]
                 && is_fresh[nth]
+                && !view.has_worsened
         });
 
         // Rules 1 and 4.
