@@ -20,7 +20,7 @@ The last build that was run is 11010fac, so later changes to pages and sources w
 | A keyed rule's own finding was across on a cut with no key across. A doubt had ended, and the key crossed on a cut between two rounds. The rule named the round before, at which that key was *settled*, but not across | It names a round only if the key has not been cut since |
 | The reverse: it was back on a cut between two rounds, which is only of the keys that were asked for. Another key was across at that tick | Such a cut no longer ends the rule's own firing or doubt. The next round does, with one more query if that closed on floors |
 | Twice in `week.py` a page stayed open after its failing site had returned. A healthy site had died within a second of it, and the page ended just after that one's return | [Harmless sites no longer hold a page](pages-after-the-rules.md). The 16 runs since had no complaint |
-| A customer went from no errors to 89% at every site, and crossed 0.2 s after one site was killed. The first cut without that site was across, so the site explained the crossing, and the page came 12 s late | **Open.** Rule 3 allows the first cut, since the leader has no earlier sums of a calm key. The judge still objects, and was left so |
+| A customer went from no errors to 89% at every site, and crossed 0.2 s after one site was killed. The first cut without that site was across, so the site explained the crossing, and the page came 12 s late | **Open.** Rule 3 allows the first cut, since the leader has no earlier sums of a calm key. The judge still objects, and was left so. [The cause was later found to be another](six-wrong-pages.md#the-late-page) |
 
 ## In the judges
 

@@ -58,7 +58,7 @@ It should keep `former` unless the set lists the present id.
 | `--clocks` 9947045 | Rules stay UNCERTAIN with `maintenance` for 38 s, and an alert is 15 s late, after the leader twice restarts on a wrong clock | The same |
 | `--clocks` 9947024, `--pairs --restores` 9930044 | UNCERTAIN for 1.4 s and 0.1 s too long | The same |
 
-None was traced, so the checker may be at fault in some.
+None was traced here, so the checker may be at fault in some. [Four were later](six-wrong-pages.md).
 
 ## Read, and found sound
 
