@@ -104,7 +104,7 @@ impl LedgerPolicy {
         if prover.gains_little_by_cheap_steps() {
             return vec![LedgerAdvice::Pass];
         }
-        let growth = if is_slow { GROWTH } else { URGENT_GROWTH };
+        let growth = if is_slow { GROWTH } else { if crate::x!("GROWTH") > 0 { crate::x!("GROWTH") as usize } else { URGENT_GROWTH } };
         let [before, reached] = [left + 1, left].map(|left| sites.len().div_ceil(growth.pow(left)));
         sites.sort_by_cached_key(|site| Reverse(prover.feed(*site).map(|feed| feed.size())));
         sites.truncate(reached);

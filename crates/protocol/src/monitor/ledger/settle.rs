@@ -110,6 +110,7 @@ impl LedgerProver {
             return None;
         }
         self.phase = Phase::Closed;
+        crate::t!("close {} {} {}", self.orders.name, self.tick.0, attempt.is_fresh);
         self.note_closing(needs_step);
         self.unsent.is_awaited = false;
         self.ask_for_stale_keys(lacks.stale);
