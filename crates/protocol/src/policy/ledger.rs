@@ -93,8 +93,11 @@ impl LedgerPolicy {
         let mut sites =
             if open.is_empty() && !self.is_rushed { Vec::new() } else { prover.panel().sites().to_vec() };
         let (is_slow, left) = (monitor.cadence().is_slow, prover.cheap_steps().saturating_sub(steps));
+        let mut brittle = Vec::from_iter(prover.brittle().iter().copied());
+        crate::t!("brittle {} {} {}", prover.tick().0, brittle.len(), left);
+        if crate::x!("CAP") > 0 && brittle.len() + prover.pushed().len() > crate::x!("CAP") as usize { brittle.clear(); }
         if left == 0 || (!is_slow && sites.len() < FEW_SITES) {
-            return self.direct(sites, &[]);
+            return self.direct(sites, &brittle);
         }
         // Under a limit on a total a large site has no more to lend than any other, so only a step for many is of use.
         let is_total = !monitor.rule().condition.statistic.is_per_record();
@@ -116,6 +119,7 @@ impl LedgerPolicy {
             return vec![LedgerAdvice::Pass];
         }
         sites.sort_unstable();
+        if crate::x!("BOTH") > 0 { return self.direct(sites, &Vec::from_iter(open.iter().merge(&brittle).copied())); }
         self.direct(sites, open)
     }
 

@@ -221,6 +221,7 @@ impl LedgerProver {
             self.defer_replies(&mut unsent, &lacks);
         }
         crate::t!("step {} {} {} open={} names={} stale={} cut={} sites={} wait={} pushed={} directives={}", self.orders.name, if is_cheap { format!("cheap{steps}") } else if lacks.open.is_empty() { "unopen".into() } else if attempt.steps == 0 { "full-at-once".into() } else { "full".into() }, self.tick.0, lacks.open.len(), lacks.names.len(), lacks.stale.len(), lacks.needs_cut, unsent.directions.len(), unsent.directions.values().filter(|it| it.may_wait).count(), self.pushed.len(), lacks.directives);
+        if !self.cadence.is_slow { for bucket in lacks.open.iter().take(20) { let it = self.tally(*bucket); crate::t!("open {is_cheap} {bucket} {} {:?}", it.with_floors, it.keys.first().map(|it| (it.floors, it.is_lent, &it.sums, it.firing.sites))); } }
         self.unsent = unsent;
         if !is_cheap && !needs_every_reply {
             self.ask_for_stale_keys(lacks.stale);

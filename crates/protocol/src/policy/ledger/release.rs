@@ -186,7 +186,7 @@ impl Releases {
         let is_worth = |site: &SiteId, all: &mut Vec<_>| {
             let may_fall_silent = !monitor.cadence().is_slow && !self.pushing.contains(site.index());
             all.len() >= RELEASES_FOR_AN_ORDER
-                || round.is_multiple_of(if may_fall_silent { LAST_RELEASE_ROUNDS } else { RELEASE_ROUNDS })
+                || round.is_multiple_of(if may_fall_silent { LAST_RELEASE_ROUNDS } else { RELEASE_ROUNDS + crate::x!("REL") })
         };
         self.found.extract_if(.., is_worth).flat_map(advice).collect()
     }
@@ -256,7 +256,7 @@ impl Prospect {
         let kept = margin(zones, self.mode, share, &vec![0; dims]);
         let losses = floors.map(|(mode, total)| (mode, self.cover - total - kept));
         let choices = if prover.pushed().len() > FEW_PUSHED { 2 } else { 1 };
-        losses.into_iter().take(choices).find(|(_, loss)| self.cover - loss >= self.room(*loss))
+        losses.into_iter().take(choices).find(|(_, loss)| self.cover - loss >= self.room(*loss) * if !monitor.cadence().is_slow && choices == 1 { 1.0 + crate::x!("ROOM") as f64 / 10.0 } else { 1.0 })
     }
 
     /// The sites that need not lend, if floors at all of them would have this `loss`. Most then have nothing to state.
