@@ -1,5 +1,6 @@
 //! What to ask of the sites of a keyed rule. It is only advice: it can waste bytes or time, and cannot change a status.
 
+mod ahead;
 mod release;
 mod unrest;
 mod waning;
@@ -74,7 +75,7 @@ impl LedgerPolicy {
         }
         match (self.releases.review(monitor), had_orders) {
             (false, _) => Vec::new(),
-            (true, false) => self.releases.worth_an_order(monitor, round),
+            (true, false) => self.releases.worth_an_order(monitor, round, self.opened),
             (true, true) => self.releases.piled_up(&self.asked),
         }
     }
@@ -93,9 +94,7 @@ impl LedgerPolicy {
         let mut sites =
             if open.is_empty() && !self.is_rushed { Vec::new() } else { prover.panel().sites().to_vec() };
         let (is_slow, left) = (monitor.cadence().is_slow, prover.cheap_steps().saturating_sub(steps));
-        let mut brittle = Vec::from_iter(prover.brittle().iter().copied());
-        crate::t!("brittle {} {} {}", prover.tick().0, brittle.len(), left);
-        if crate::x!("CAP") > 0 && brittle.len() + prover.pushed().len() > crate::x!("CAP") as usize { brittle.clear(); }
+        let brittle = if left == 0 && crate::x!("NEAR") > 0 { ahead::brittle_buckets(prover, open) } else { Vec::new() };
         if left == 0 || (!is_slow && sites.len() < FEW_SITES) {
             return self.direct(sites, &brittle);
         }
@@ -119,7 +118,6 @@ impl LedgerPolicy {
             return vec![LedgerAdvice::Pass];
         }
         sites.sort_unstable();
-        if crate::x!("BOTH") > 0 { return self.direct(sites, &Vec::from_iter(open.iter().merge(&brittle).copied())); }
         self.direct(sites, open)
     }
 

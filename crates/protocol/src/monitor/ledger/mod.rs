@@ -590,6 +590,11 @@ impl LedgerProver {
         &self.pushed
     }
 
+    /// Whether a site has promised to speak at the judged tick after the round's.
+    pub fn speaks_next(&self, site: SiteId) -> bool {
+        self.feeds.get(&site).is_some_and(|feed| feed.owes_update(self.tick + self.cadence.interval))
+    }
+
     /// With the 3 s deadline, the buckets that floors prove calm with little to spare.
     pub fn brittle(&self) -> &BTreeSet<Bucket> {
         &self.brittle
