@@ -74,14 +74,3 @@ pub use view::{
     GroupCursor, GroupView, Handover, KeyLease, Mode, Point, RuleView, SiteView, Unwatched, View,
 };
 pub use workers::{Job, Workers};
-
-/// A switch of a trial, from the environment.
-#[macro_export]
-#[doc(hidden)]
-macro_rules! x { ($n:literal) => {{ static V: std::sync::OnceLock<Vec<u64>> = std::sync::OnceLock::new(); let all = V.get_or_init(|| std::env::var($n).unwrap_or_default().split(',').map(|s| s.parse().unwrap_or(0)).collect()); let from: u64 = { static F: std::sync::OnceLock<u64> = std::sync::OnceLock::new(); *F.get_or_init(|| std::env::var("FROM_S").ok().and_then(|s| s.parse().ok()).unwrap_or(0)) }; all[(($crate::NOW.load(std::sync::atomic::Ordering::Relaxed) / 1000).saturating_sub(from) as usize / 27).min(all.len() - 1)] }} }
-/// One line of the trace that `scripts/count-messages.py` reads.
-#[macro_export]
-#[doc(hidden)]
-macro_rules! t { ($($a:tt)*) => { if $crate::x!("TRACE") > 0 { let line = format!("T {} {}\n", $crate::NOW.load(std::sync::atomic::Ordering::Relaxed), format_args!($($a)*)); _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()); } } }
-#[doc(hidden)]
-pub static NOW: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

@@ -41,7 +41,6 @@ impl Leader {
         let via = self.sites.via(site);
         accepted.ack.into_iter().for_each(|ack| outbox.send(site, via, ack));
         if accepted.wants_probe || is_urgent_detour {
-            crate::t!("probe {} {} one false", site.index(), if is_urgent_detour { "detour" } else { "unsettled" });
             let probe = self.probe(now, site);
             self.send(site, probe, outbox);
         }

@@ -1,6 +1,5 @@
 //! What to ask of the sites of a keyed rule. It is only advice: it can waste bytes or time, and cannot change a status.
 
-mod ahead;
 mod release;
 mod unrest;
 mod waning;
@@ -75,7 +74,7 @@ impl LedgerPolicy {
         }
         match (self.releases.review(monitor), had_orders) {
             (false, _) => Vec::new(),
-            (true, false) => self.releases.worth_an_order(monitor, round, self.opened),
+            (true, false) => self.releases.worth_an_order(monitor, round),
             (true, true) => self.releases.piled_up(&self.asked),
         }
     }
@@ -94,9 +93,8 @@ impl LedgerPolicy {
         let mut sites =
             if open.is_empty() && !self.is_rushed { Vec::new() } else { prover.panel().sites().to_vec() };
         let (is_slow, left) = (monitor.cadence().is_slow, prover.cheap_steps().saturating_sub(steps));
-        let brittle = if left == 0 && crate::x!("NEAR") > 0 { ahead::brittle_buckets(prover, open) } else { Vec::new() };
         if left == 0 || (!is_slow && sites.len() < FEW_SITES) {
-            return self.direct(sites, &brittle);
+            return self.direct(sites, &[]);
         }
         // Under a limit on a total a large site has no more to lend than any other, so only a step for many is of use.
         let is_total = !monitor.rule().condition.statistic.is_per_record();
@@ -106,7 +104,7 @@ impl LedgerPolicy {
         if prover.gains_little_by_cheap_steps() {
             return vec![LedgerAdvice::Pass];
         }
-        let growth = if is_slow { GROWTH } else { if crate::x!("GROWTH") > 0 { crate::x!("GROWTH") as usize } else { URGENT_GROWTH } };
+        let growth = if is_slow { GROWTH } else { URGENT_GROWTH };
         let [before, reached] = [left + 1, left].map(|left| sites.len().div_ceil(growth.pow(left)));
         sites.sort_by_cached_key(|site| Reverse(prover.feed(*site).map(|feed| feed.size())));
         sites.truncate(reached);

@@ -29,7 +29,7 @@ pub(super) struct Confirmations {
     pub owed_version: u64,
     pub confirm_by_ms: u64,
     /// When it owes a report. Only one that renews its lease puts this off, so it is probed before that ends.
-    pub next_due: Option<Tick>,
+    next_due: Option<Tick>,
 }
 
 impl Confirmations {
@@ -76,6 +76,6 @@ impl Confirmations {
     }
 
     pub fn owes_heartbeat(&self, now: Now) -> bool {
-        self.next_due.is_some_and(|due| now.unix_ms >= due.end_ms().saturating_add(PATIENCE_MS + crate::x!("BEAT_MS")))
+        self.next_due.is_some_and(|due| now.unix_ms >= due.end_ms().saturating_add(PATIENCE_MS))
     }
 }

@@ -203,7 +203,7 @@ impl SiteProgress {
             self.gaps.clone_from(&report.gaps);
         }
         let samples = same_rules && self.lease.heard_ms.is_some();
-        let wants_probe = timely && expected.term.is_some() && self.is_unsettled(now, expected) && !(crate::x!("SETTLE") > 0 && self.lease.is_present() && self.confirmed.owes_version(now));
+        let wants_probe = timely && expected.term.is_some() && self.is_unsettled(now, expected);
         Some(Accepted { samples, floors, ack, wants_probe, is_news })
     }
 

@@ -133,7 +133,7 @@ impl LedgerProver {
         if self.deferral.stage != Stage::Closed || !(is_due || have_come()) {
             return false;
         }
-        if now.tick() + 1 < next && crate::x!("DEFER") == 0 {
+        if now.tick() + 1 < next {
             self.deferral.needless_until = self.tick + NEEDLESS_ROUNDS * self.cadence.interval;
         }
         self.feeds.values_mut().for_each(|feed| feed.await_replies(Some(now.steady_ms)));

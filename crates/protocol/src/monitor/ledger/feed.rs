@@ -277,7 +277,7 @@ impl Feed {
     }
 
     /// Whether its silence says nothing of a tick.
-    pub(crate) fn owes_update(&self, tick: Tick) -> bool {
+    pub(super) fn owes_update(&self, tick: Tick) -> bool {
         let Line { terms, heard, .. } = &self.line;
         terms.from <= tick && heard.is_none_or(|(last, again)| last < tick && (again || self.has_more()))
     }

@@ -48,7 +48,7 @@ impl LedgerProver {
         self.stage().is_some_and(|own| {
             own.is_ready
                 && other < own
-                && now.unix_ms < self.tick.end_ms() + (STEP_MS + crate::x!("LOCK_MS")) * u64::from(own.steps + 1)
+                && now.unix_ms < self.tick.end_ms() + STEP_MS * u64::from(own.steps + 1)
         })
     }
 

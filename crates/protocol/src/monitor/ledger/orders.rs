@@ -68,7 +68,6 @@ pub(crate) struct Backlog {
 #[derive(Clone, Debug)]
 pub(super) struct Orders {
     posted: BTreeMap<SiteId, Posting>,
-    pub name: String,
     /// Whether every site is to push every key.
     pub is_storm: bool,
     /// Sites speak at every round until this tick.
@@ -91,7 +90,6 @@ impl Orders {
         let credit = credit::level(budget, max_groups, vec![0; sites]);
         Self {
             posted,
-            name: "?".into(),
             is_storm,
             speak_until,
             few_keys,
@@ -104,23 +102,18 @@ impl Orders {
         }
     }
 
-    #[track_caller]
     fn post(&mut self, site: SiteId, posting: Posting) {
-        crate::t!("post {} {} {} {}", site.index(), self.name, std::panic::Location::caller(), posting == Posting::Upkeep);
         self.posted.entry(site).and_modify(|old| *old = posting.max(*old)).or_insert(posting);
     }
 
-    #[track_caller]
     pub fn post_request(&mut self, site: SiteId, tick: Tick) {
         self.post(site, Posting::Request(std::cmp::Reverse(tick)));
     }
 
-    #[track_caller]
     pub fn post_upkeep(&mut self, site: SiteId) {
         self.post(site, Posting::Upkeep);
     }
 
-    #[track_caller]
     pub fn post_start(&mut self, site: SiteId) {
         self.reserved.remove(&site);
         self.post(site, Posting::Start);
@@ -257,7 +250,6 @@ impl LedgerMonitor {
     /// Follows the policy's advice as far as that delays no status, and drafts what the round needs. No advice can cause
     /// a wrong status.
     pub fn follow(&mut self, now: Now, all: Vec<LedgerAdvice>) {
-        if self.prover.orders.name == "?" { self.prover.orders.name = format!("{}:{}", if self.prover.cadence.is_slow { "slow" } else { "quick" }, self.prover.rule.name); }
         self.ask_for_ids(now);
         let prover = &mut self.prover;
         let (is_idle, mut advised) = (prover.idle_after().is_some(), Vec::new());

@@ -92,30 +92,19 @@ impl Tally {
         {
             return Proof::Firing(*id);
         }
-        let is_calm =
-            |key: &KeyTally| own.zones_of(key.id, zones).is_some_and(|zones| self.is_calm(key, zones, 0));
+        let is_calm = |key: &KeyTally| {
+            let Some(zones) = own.zones_of(key.id, zones) else { return false };
+            let floors = key.floors + self.unnamed_debt;
+            key.firing.sites == 0
+                && ((!key.is_lent
+                    && covers(zones.tilted(share, &key.sums), floors + i128::from(zones.slack())))
+                    || covers(zones.calm(share, &key.sums), floors))
+        };
         let are_others_calm = self.unnamed_debt == 0 || {
             let no_sums: SmallVec<[i128; 2]> = smallvec![0; self.dims];
             covers(zones.tilted(share, &no_sums), self.unnamed_debt + i128::from(zones.slack()))
         };
         if are_others_calm && self.keys.iter().all(is_calm) { Proof::Calm } else { Proof::Open }
-    }
-
-    /// Whether chance alone could soon open a key that is calm. It only guides the policy.
-    #[expect(clippy::cast_possible_truncation, reason = "it saturates")]
-    pub fn is_brittle(&self, key: &KeyTally, zones: &KeyZones) -> bool {
-        let debts = -(key.floors + self.unnamed_debt).min(0) as f64;
-        let noise = (zones.noise(&key.sums).powi(2) + debts).sqrt();
-        !self.is_calm(key, zones, (crate::x!("NEAR") as f64 / 10.0 * noise) as i128)
-    }
-
-    /// Whether a key is proved not to be across, with so many units to spare.
-    fn is_calm(&self, key: &KeyTally, zones: &KeyZones, spare: i128) -> bool {
-        let share = if zones.needs_witness() { 1.0 } else { self.share() };
-        let floors = (key.floors + self.unnamed_debt).saturating_sub(spare);
-        key.firing.sites == 0
-            && ((!key.is_lent && covers(zones.tilted(share, &key.sums), floors + i128::from(zones.slack())))
-                || covers(zones.calm(share, &key.sums), floors))
     }
 }
 

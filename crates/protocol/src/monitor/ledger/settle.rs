@@ -110,7 +110,6 @@ impl LedgerProver {
             return None;
         }
         self.phase = Phase::Closed;
-        crate::t!("close {} {} {}", self.orders.name, self.tick.0, attempt.is_fresh);
         self.note_closing(needs_step);
         self.unsent.is_awaited = false;
         self.ask_for_stale_keys(lacks.stale);
@@ -163,7 +162,6 @@ impl LedgerProver {
             }
             for (set, was_in, is_in) in [
                 (&mut self.open, old.is_open, new.is_open),
-                (&mut self.brittle, old.is_brittle, new.is_brittle),
                 (&mut self.notable, old.is_notable, new.is_notable),
                 (&mut self.pushed, old.is_pushed, new.is_pushed),
             ] {
@@ -181,9 +179,7 @@ impl LedgerProver {
             Proof::Firing(_) => true,
             Proof::Calm | Proof::Open => false,
         };
-        let is_brittle = |key: &KeyTally| self.zones_of(key.id).is_some_and(|it| tally.is_brittle(key, it));
-        let is_brittle = proof == Proof::Calm && !self.cadence.is_slow && tally.keys.iter().any(is_brittle);
-        Marks { is_open: proof == Proof::Open, is_brittle, is_notable, is_pushed }
+        Marks { is_open: proof == Proof::Open, is_notable, is_pushed }
     }
 
     /// The condition with a key's own limit, if sites are told of one.

@@ -143,7 +143,7 @@ impl LedgerProver {
 
     /// How many steps of a round may ask only some sites.
     pub fn cheap_steps(&self) -> u32 {
-        if self.has_long_rounds() { SLOW_CHEAP_STEPS - crate::x!("FEWER") as u32 } else { 1 }
+        if self.has_long_rounds() { SLOW_CHEAP_STEPS } else { 1 }
     }
 
     /// Whether there is time for many steps before the next round. Under a short lease even a slow rule has none.
@@ -163,7 +163,6 @@ impl LedgerProver {
             Phase::Directing(attempt, lacks) => (attempt, lacks),
             phase => {
                 self.phase = phase;
-                if !advised.is_empty() { crate::t!("step {} release {}", self.orders.name, self.tick.0); }
                 return advised.into_iter().for_each(|(sites, wish)| self.unsent.add(sites, wish));
             }
         };
@@ -220,8 +219,6 @@ impl LedgerProver {
         } else {
             self.defer_replies(&mut unsent, &lacks);
         }
-        crate::t!("step {} {} {} open={} names={} stale={} cut={} sites={} wait={} pushed={} directives={}", self.orders.name, if is_cheap { format!("cheap{steps}") } else if lacks.open.is_empty() { "unopen".into() } else if attempt.steps == 0 { "full-at-once".into() } else { "full".into() }, self.tick.0, lacks.open.len(), lacks.names.len(), lacks.stale.len(), lacks.needs_cut, unsent.directions.len(), unsent.directions.values().filter(|it| it.may_wait).count(), self.pushed.len(), lacks.directives);
-        if !self.cadence.is_slow { for bucket in lacks.open.iter().take(20) { let it = self.tally(*bucket); crate::t!("open {is_cheap} {bucket} {} {:?}", it.with_floors, it.keys.first().map(|it| (it.floors, it.is_lent, &it.sums, it.firing.sites))); } }
         self.unsent = unsent;
         if !is_cheap && !needs_every_reply {
             self.ask_for_stale_keys(lacks.stale);
@@ -232,14 +229,12 @@ impl LedgerProver {
     pub(super) fn ask_for_stale_keys(&mut self, buckets: Vec<Bucket>) {
         if !buckets.is_empty() && std::mem::replace(&mut self.refreshed, self.tick) != self.tick {
             let sites = self.sites_to_direct(self.panel.sites().to_vec(), &buckets, Mode::Push);
-            if self.unsent.directions.is_empty() { crate::t!("step {} stale {} {} {}", self.orders.name, self.tick.0, buckets.len(), sites.len()); }
             self.unsent.add(sites, Wish { buckets, mode: Mode::Push, except: [].into() });
         }
     }
 
     /// A site that joins opens every key that the others push, or state firing floors for. Its own sums close those again.
     fn direct_newcomers(&mut self, attempt: Attempt, Lacks { open, newcomers, .. }: Lacks) {
-        crate::t!("step {} newcomers {}", self.orders.name, self.tick.0);
         self.veterans.extend(newcomers.iter().map(|site| (*site, self.feeds[site].id())));
         self.phase = Phase::Gathering(Attempt { patient_until_ms: None, needs_every_reply: true, ..attempt });
         let sites = self.sites_to_direct(newcomers, &open, Mode::Push);
@@ -259,7 +254,7 @@ impl LedgerProver {
         let has_time = self.has_long_rounds()
             || is_too_large
             || is_worth_the_time
-            || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS + crate::x!("CHEAP_MS");
+            || now.unix_ms <= self.tick.end_ms() + CHEAP_STEP_MS;
         let end_ms = match self.rounds {
             _ if is_too_large => now.steady_ms + PROMISE_MS,
             // Clients get no status meanwhile, so all such steps together get the time of one.
