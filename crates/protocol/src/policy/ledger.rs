@@ -1,5 +1,6 @@
 //! What to ask of the sites of a keyed rule. It is only advice: it can waste bytes or time, and cannot change a status.
 
+mod ahead;
 mod release;
 mod unrest;
 mod waning;
@@ -74,7 +75,7 @@ impl LedgerPolicy {
         }
         match (self.releases.review(monitor), had_orders) {
             (false, _) => Vec::new(),
-            (true, false) => self.releases.worth_an_order(monitor, round),
+            (true, false) => self.releases.worth_an_order(monitor, round, self.opened),
             (true, true) => self.releases.piled_up(&self.asked),
         }
     }
@@ -93,7 +94,10 @@ impl LedgerPolicy {
         let mut sites =
             if open.is_empty() && !self.is_rushed { Vec::new() } else { prover.panel().sites().to_vec() };
         let (is_slow, left) = (monitor.cadence().is_slow, prover.cheap_steps().saturating_sub(steps));
-        if left == 0 || (!is_slow && sites.len() < FEW_SITES) {
+        if left == 0 {
+            return self.direct(sites, &ahead::brittle_buckets(prover, open));
+        }
+        if !is_slow && sites.len() < FEW_SITES {
             return self.direct(sites, &[]);
         }
         // Under a limit on a total a large site has no more to lend than any other, so only a step for many is of use.
@@ -119,13 +123,13 @@ impl LedgerPolicy {
         self.direct(sites, open)
     }
 
-    /// Has some sites, which are in order, push the open buckets and the waning ones.
-    fn direct(&mut self, sites: Vec<SiteId>, open: &[Bucket]) -> Vec<LedgerAdvice> {
+    /// Has some sites, which are in order, push these buckets and the waning ones.
+    fn direct(&mut self, sites: Vec<SiteId>, buckets: &[Bucket]) -> Vec<LedgerAdvice> {
         let mut advice = self.releases.of_sites(&sites);
         if !sites.is_empty() {
             self.asked.clone_from(&sites);
         }
-        let buckets = Vec::from_iter(open.iter().merge(&self.waning.buckets).dedup().copied());
+        let buckets = Vec::from_iter(buckets.iter().merge(&self.waning.buckets).dedup().copied());
         advice.extend((!buckets.is_empty()).then_some(LedgerAdvice::Direct {
             sites,
             buckets,

@@ -174,6 +174,8 @@ pub(crate) struct LedgerProver {
     still_across_at: Option<Tick>,
     /// The buckets that some site pushes rows of, although it does not push every key.
     pushed: BTreeSet<Bucket>,
+    /// See [`Self::brittle`].
+    brittle: BTreeSet<Bucket>,
     /// The buckets that fire on floors, and are to be cut since a site with a large part in that has left.
     deserted: BTreeSet<Bucket>,
     /// The last round that asked for keys in order to restate them.
@@ -254,6 +256,7 @@ impl LedgerProver {
             panel,
             open,
             notable,
+            brittle: BTreeSet::new(),
             known_across: FixedBitSet::new(),
             still_across_at: None,
             pushed,
@@ -585,6 +588,16 @@ impl LedgerProver {
     /// The buckets that some site pushes rows of, although it does not push every key.
     pub fn pushed(&self) -> &BTreeSet<Bucket> {
         &self.pushed
+    }
+
+    /// Whether a site has promised to speak at the judged tick after the round's.
+    pub fn speaks_next(&self, site: SiteId) -> bool {
+        self.feeds.get(&site).is_some_and(|feed| feed.owes_update(self.tick + self.cadence.interval))
+    }
+
+    /// With the 3 s deadline, the buckets that floors prove calm with little to spare.
+    pub fn brittle(&self) -> &BTreeSet<Bucket> {
+        &self.brittle
     }
 
     /// The buckets that have a key which is across, or may be.

@@ -7,6 +7,9 @@ use crate::message::Share;
 use crate::message::ledger::KeyId;
 use crate::own_limits::OwnLimits;
 
+/// A key is brittle if its proof has less than so many times its noise to spare.
+const BRITTLE_NOISES: f64 = 2.0;
+
 /// The statements about one bucket, added up.
 #[derive(Clone, Debug)]
 pub(crate) struct Tally {
@@ -92,19 +95,30 @@ impl Tally {
         {
             return Proof::Firing(*id);
         }
-        let is_calm = |key: &KeyTally| {
-            let Some(zones) = own.zones_of(key.id, zones) else { return false };
-            let floors = key.floors + self.unnamed_debt;
-            key.firing.sites == 0
-                && ((!key.is_lent
-                    && covers(zones.tilted(share, &key.sums), floors + i128::from(zones.slack())))
-                    || covers(zones.calm(share, &key.sums), floors))
-        };
+        let is_calm =
+            |key: &KeyTally| own.zones_of(key.id, zones).is_some_and(|zones| self.is_calm(key, zones, 0));
         let are_others_calm = self.unnamed_debt == 0 || {
             let no_sums: SmallVec<[i128; 2]> = smallvec![0; self.dims];
             covers(zones.tilted(share, &no_sums), self.unnamed_debt + i128::from(zones.slack()))
         };
         if are_others_calm && self.keys.iter().all(is_calm) { Proof::Calm } else { Proof::Open }
+    }
+
+    /// Whether chance alone could soon open a key that is calm. It only guides the policy.
+    #[expect(clippy::cast_possible_truncation, reason = "it saturates")]
+    pub fn is_brittle(&self, key: &KeyTally, zones: &KeyZones) -> bool {
+        let debts = -(key.floors + self.unnamed_debt).min(0) as f64;
+        let noise = (zones.noise(&key.sums).powi(2) + debts).sqrt();
+        !self.is_calm(key, zones, (BRITTLE_NOISES * noise) as i128)
+    }
+
+    /// Whether a key is proved not to be across, with so many units to spare.
+    fn is_calm(&self, key: &KeyTally, zones: &KeyZones, spare: i128) -> bool {
+        let share = if zones.needs_witness() { 1.0 } else { self.share() };
+        let floors = (key.floors + self.unnamed_debt).saturating_sub(spare);
+        key.firing.sites == 0
+            && ((!key.is_lent && covers(zones.tilted(share, &key.sums), floors + i128::from(zones.slack())))
+                || covers(zones.calm(share, &key.sums), floors))
     }
 }
 
@@ -169,6 +183,28 @@ mod tests {
         let proof =
             book.tally(0).proof(condition, condition.key_zones().as_ref(), &OwnLimits::new(condition));
         assert_eq!(proof, Proof::Calm);
+    }
+
+    #[test]
+    fn a_small_key_is_brittle_before_its_debts_pass_the_slack() {
+        let rules = RuleSet::parse(&RULES.replace("above = 0.1", "above = 0.3")).unwrap();
+        let condition = &rules.rules()[0].condition;
+        let zones = condition.key_zones().unwrap();
+        let with_debtors = |sites| {
+            let mut book = Book::new(Hashing { secret: 0, bits: 26 }, condition.dims());
+            for site in (0..sites).map(SiteId) {
+                book.count(site, Some(Role { share: Share(0), pushes_all: false }));
+                book.state(site, false, &[(0, Statement::Owes { key: Some(0), floor: -1 })]);
+            }
+            let tally = book.tally(0);
+            let proof = tally.proof(condition, Some(&zones), &OwnLimits::new(condition));
+            (proof, tally.is_brittle(&tally.keys[0], &zones))
+        };
+        assert_eq!(zones.slack(), 10);
+        assert_eq!(
+            [3, 7, 10, 11].map(with_debtors),
+            [(Proof::Calm, false), (Proof::Calm, true), (Proof::Calm, true), (Proof::Open, true)]
+        );
     }
 
     proptest! {

@@ -162,6 +162,7 @@ impl LedgerProver {
             }
             for (set, was_in, is_in) in [
                 (&mut self.open, old.is_open, new.is_open),
+                (&mut self.brittle, old.is_brittle, new.is_brittle),
                 (&mut self.notable, old.is_notable, new.is_notable),
                 (&mut self.pushed, old.is_pushed, new.is_pushed),
             ] {
@@ -179,7 +180,9 @@ impl LedgerProver {
             Proof::Firing(_) => true,
             Proof::Calm | Proof::Open => false,
         };
-        Marks { is_open: proof == Proof::Open, is_notable, is_pushed }
+        let is_brittle = |key: &KeyTally| self.zones_of(key.id).is_some_and(|it| tally.is_brittle(key, it));
+        let is_brittle = proof == Proof::Calm && !self.cadence.is_slow && tally.keys.iter().any(is_brittle);
+        Marks { is_open: proof == Proof::Open, is_brittle, is_notable, is_pushed }
     }
 
     /// The condition with a key's own limit, if sites are told of one.

@@ -34,7 +34,7 @@ const LAST_RELEASE_ROUNDS: u64 = 3;
 const FEW_ACROSS: usize = 200;
 
 /// Keys on close floors open more often. With no more pushed keys than this, the orders would cost more than the floors save.
-const FEW_PUSHED: usize = 2_000;
+pub(super) const FEW_PUSHED: usize = 2_000;
 
 /// A key that fires is given floors only if it has this many times the records that it needs.
 const SPARE_RECORDS: i128 = 2;
@@ -181,10 +181,21 @@ impl Releases {
         self.found.extract_if(.., is_worth).flat_map(advice).collect()
     }
 
-    /// Those of the sites that have enough for an order of their own.
-    pub fn worth_an_order(&mut self, monitor: &LedgerMonitor, round: u64) -> Vec<LedgerAdvice> {
+    /// Those of the sites that have enough for an order of their own. `opened` is the latest round that needed orders.
+    pub fn worth_an_order(
+        &mut self,
+        monitor: &LedgerMonitor,
+        round: u64,
+        opened: Option<u64>,
+    ) -> Vec<LedgerAdvice> {
+        let expects_orders = !monitor.cadence().is_slow
+            && monitor.prover().pushed().len() <= FEW_PUSHED
+            && opened.is_some_and(|opened| round < opened + RELEASE_ROUNDS);
         let is_worth = |site: &SiteId, all: &mut Vec<_>| {
             let may_fall_silent = !monitor.cadence().is_slow && !self.pushing.contains(site.index());
+            if expects_orders && !may_fall_silent {
+                return all.len() >= PILED_UP;
+            }
             all.len() >= RELEASES_FOR_AN_ORDER
                 || round.is_multiple_of(if may_fall_silent { LAST_RELEASE_ROUNDS } else { RELEASE_ROUNDS })
         };

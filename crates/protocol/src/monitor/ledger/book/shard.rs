@@ -22,6 +22,7 @@ static NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Marks {
     pub is_open: bool,
+    pub is_brittle: bool,
     pub is_notable: bool,
     pub is_pushed: bool,
 }
