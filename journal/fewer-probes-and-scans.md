@@ -66,7 +66,7 @@ The later commit holds many other changes too, so no difference below belongs to
 The first two rows come from each commit's own `bench-leader`, and only the later one has stand-ins that keep keys and polls every rule. The time of a single step was not measured. No answer was judged in the runs of 800 sites.
 
 **Messages rose by 8% at the median, where the backtest had them fall by 8%.** The cause was not traced, and we know of nothing that it bought. This leader is far less busy than the backtest's, so it may have had few probes to save.
-The next step is to count the kinds of message in this run, before and after the changes of this page and of [a busy leader](a-busy-leader.md).
+[The kinds of message in this run](asking-ahead.md) have since been counted, and the rise may have been chance.
 
 **4,000 sites do not keep their promises yet.** These are three runs of `bench-leader --sites 4000 --coordinators 3 --rate 300 --duration 45s` at `209cc6ee`, with 100,000 customers. The leader and etcd's are killed as the fleet's rule crosses.
 
