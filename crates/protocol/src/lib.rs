@@ -60,7 +60,7 @@ pub use group_sums::{
 pub use ids::{CoordinatorId, Epoch, LogId, MachineTime, Now, SiteId, TICK_MS, Term, Tick};
 pub use incident::{Incident, Phase, Storm};
 pub use key_set::KeySet;
-pub use leader::Coverage;
+pub use leader::{Coverage, KeyWords};
 pub use lineage::{Edition, Lineage};
 pub use monitor::may_fire_on_silence;
 pub use progress::{Glance, Progress, Wait, Work};

@@ -1,12 +1,12 @@
 //! What the leaders of a run could know of its sites. Pages are judged by this, and by the ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use safezone_protocol::Tick;
 use serde::{Deserialize, Serialize};
 
-/// What leaders heard. It has no sums, which the checker takes from the ledger, and no verdict.
+/// What leaders heard. It has no verdict, and the checker takes all sums from the ledger.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Hearing {
     /// When each term began.
@@ -19,6 +19,9 @@ pub struct Hearing {
     pub reports: BTreeMap<usize, Vec<Heard>>,
     /// By rule and then by site, the ticks of the sums in those reports. A keyed rule has none.
     pub sums: BTreeMap<String, BTreeMap<usize, Vec<Heard>>>,
+    /// By keyed rule and then by site, what each leader had of its keys while it lacked something, in the order in which those
+    /// spells began. The sums are believed only where the ledger shows that the site had them.
+    pub words: BTreeMap<String, BTreeMap<usize, Vec<Word>>>,
     /// By rule and then by site, each change of the holes that its reports named, and when a coordinator got that. A finding
     /// goes by those that came with its sums, which may be newer or older than the leader's.
     pub holes: BTreeMap<String, BTreeMap<usize, Vec<(u64, Sight)>>>,
@@ -42,6 +45,25 @@ pub struct Spell {
     pub when_ms: Range<u64>,
     /// What it had.
     pub sight: Sight,
+}
+
+/// A time in which one leader had the same last word of one site, for one keyed rule.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Word {
+    /// As for a [`Spell`].
+    pub when_ms: Range<u64>,
+    /// What gives a key its id.
+    pub secret: u64,
+    /// How much of that makes its bucket.
+    pub bucket_bits: u8,
+    /// By id, the keys of which it had sums.
+    pub sums: BTreeMap<u64, Vec<i128>>,
+    /// Those of which it had a floor.
+    pub floors: BTreeSet<u64>,
+    /// The buckets with a floor that is of any key in them.
+    pub debts: BTreeSet<u64>,
+    /// Whether it knew that the site had no records that matter for any other key.
+    pub has_every_key: bool,
 }
 
 /// What a leader has of a site.
@@ -96,7 +118,9 @@ impl Hearing {
         let spells = spells.flat_map(|it| [&mut it.when_ms.start, &mut it.when_ms.end]);
         let holes = self.holes.values_mut().flat_map(BTreeMap::values_mut).flatten().map(|(at_ms, _)| at_ms);
         let polls = self.unconfirmed.values_mut().flatten().map(|(at_ms, _)| at_ms);
+        let words = self.words.values_mut().flat_map(BTreeMap::values_mut).flatten();
         spells
+            .chain(words.flat_map(|it| [&mut it.when_ms.start, &mut it.when_ms.end]))
             .chain(heard.flatten().map(|it| &mut it.at_ms))
             .chain(&mut self.terms_ms)
             .chain(self.generations.iter_mut().map(|it| &mut it.0))

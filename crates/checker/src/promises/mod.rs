@@ -46,7 +46,7 @@ use safezone_protocol::TICK_MS;
 use self::case::{Alert, Case};
 use self::cuts::Evidence;
 use self::definition::Definition;
-pub use self::hearing::{Heard, Hearing, Hole, Sight, Spell};
+pub use self::hearing::{Heard, Hearing, Hole, Sight, Spell, Word};
 pub use self::leases::SLACK_MS;
 pub use self::lookups::Ask;
 pub use self::loss::LossRate;

@@ -6,11 +6,11 @@ use std::ops::Range;
 use safezone_protocol::coordinator::STEP_MS;
 use safezone_protocol::message::FromSite;
 use safezone_protocol::store::Fleet;
-use safezone_protocol::{Caveat, Coverage, Epoch, GapKind, Gaps, SiteId, Term};
+use safezone_protocol::{Caveat, Coverage, Epoch, GapKind, Gaps, SiteId, Term, Tick};
 
 use super::plan::{Configs, number_of};
 use super::visits::Visit;
-use crate::promises::{Heard, Hearing, Hole, Sight, Spell};
+use crate::promises::{Heard, Hearing, Hole, Sight, Spell, Word};
 
 /// What leaders have heard so far.
 #[derive(Default)]
@@ -18,6 +18,8 @@ pub struct Listener {
     hearing: Hearing,
     /// By coordinator, its term if it leads, and what it had at its last step.
     leaders: BTreeMap<usize, (Option<Term>, Vec<Standing>)>,
+    /// By coordinator, rule and site, the tick of the last word that was written down, and its place in the hearing.
+    words: BTreeMap<(usize, String, usize), (Option<Tick>, usize)>,
 }
 
 /// What one leader has had of one rule's sites for some steps in a row.
@@ -43,7 +45,9 @@ impl Listener {
         let (last_term, mut old) = self.leaders.remove(&coordinator).unwrap_or_default();
         let (term, mut new) = (coverage.peek().map(|it| it.term), Vec::new());
         self.hearing.terms_ms.extend((term.is_some() && term != last_term).then_some(now_ms));
-        for Coverage { rule, present, missing, excluded, gaps, .. } in coverage {
+        for coverage in coverage {
+            self.note_words(coordinator, now_ms, &coverage, fleet);
+            let Coverage { rule, present, missing, excluded, gaps, .. } = coverage;
             let (sites, until_ms) = ([present, missing, excluded], now_ms + STEP_MS);
             let lacks = BTreeMap::from_iter(gaps.iter().map(|(site, gaps)| (*site, sight_of(gaps))));
             let goes_on = |it: &Standing| {
@@ -61,6 +65,30 @@ impl Listener {
         }
         old.into_iter().for_each(|standing| self.close(standing, fleet));
         self.leaders.insert(coordinator, (term, new));
+    }
+
+    fn note_words(&mut self, coordinator: usize, now_ms: u64, coverage: &Coverage, fleet: &Fleet) {
+        for (&site, &tick) in &coverage.words {
+            let Some(number) = number_of(fleet, site) else { continue };
+            let spells =
+                self.hearing.words.entry(coverage.rule.into()).or_default().entry(number).or_default();
+            let last =
+                self.words.entry((coordinator, coverage.rule.into(), number)).or_insert((tick, spells.len()));
+            if last.0 != tick || spells.get(last.1).is_none_or(|it| it.when_ms.end != now_ms) {
+                let word = coverage.word_of(site).map(|it| Word {
+                    when_ms: 0..0,
+                    secret: it.hashing.secret,
+                    bucket_bits: it.hashing.bits,
+                    sums: it.sums,
+                    floors: it.floors,
+                    debts: it.debts,
+                    has_every_key: !it.may_lack_keys,
+                });
+                *last = (tick, spells.len());
+                spells.push(Word { when_ms: now_ms..now_ms, ..word.unwrap_or_default() });
+            }
+            spells[last.1].when_ms.end = now_ms + STEP_MS;
+        }
     }
 
     fn close(&mut self, Standing { rule, sites, mut lacks, when_ms }: Standing, fleet: &Fleet) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use safezone_rules::Rule;
 
+use super::last_word::LastWord;
 use super::past::Unjudged;
 use super::watches::Mark;
 use super::{Keys, Monitor, Names, Prover, Scope, Summary, Validity};
@@ -31,6 +32,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     pub fn prover(&self) -> &P {
         &self.prover
+    }
+
+    /// The last word of each site that it has one of.
+    pub fn last_words(&self) -> impl Iterator<Item = (SiteId, &LastWord)> {
+        self.absences.words.iter().map(|(site, word, _)| (site, word))
     }
 
     pub fn keys(&self) -> &Keys {

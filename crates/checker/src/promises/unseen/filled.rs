@@ -11,6 +11,7 @@ use safezone_zones::Condition;
 
 use super::super::sides::Side;
 use super::super::{Alert, DEADLINE_MS, FaultKind, Hole, SLACK_MS, Sight, ranges};
+use super::key_words::KeyWord;
 use super::search::scaled;
 use super::{Departure, Held, Lean, Look, Run, STORED_TICKS, Site, Sums, Values, added};
 use crate::oracle::{Truth, covered};
@@ -109,10 +110,16 @@ impl Values<'_> {
         let none = vec![0; self.case.oracle.rule.windows.len()];
         let Held::Sight(sight, Some(departure)) = held else { return Some(vec![none]) };
         let words = self.words(alert, look, departure)?;
+        let of_kind = |kind: KeyWord| match kind {
+            KeyWord::Nothing => Vec::new(),
+            KeyWord::Sums(sums) => vec![sums],
+            KeyWord::Unknown => words.all.iter().take(most_words).cloned().collect(),
+        };
+        let possible = Vec::from_iter(self.key_words(alert, departure, look).into_iter().flat_map(of_kind));
         let mut fills =
             Vec::from_iter((may_be_none && self.may_lack_word(alert, departure, look)).then_some(none));
         for weights in self.weights(alert, site, (sight, departure), look, standing) {
-            fills.extend(words.all.iter().take(most_words).map(|word| self.part_of(word, &weights)));
+            fills.extend(possible.iter().map(|word| self.part_of(word, &weights)));
         }
         Some(fills)
     }
@@ -169,10 +176,11 @@ impl Values<'_> {
 
     /// Whether a leader may have no sums of a site that has left. It has none of most keys, and a takeover or an edit may lose any.
     pub(super) fn may_lack_word(&self, alert: &Alert, departure: &Departure, look: &Look) -> bool {
-        alert.is_key
-            || self
-                .words(alert, look, departure)
-                .is_none_or(|it| it.heard_at == 0 || self.may_forget(it.heard_at, look.made_ms.end))
+        if alert.is_key {
+            return self.key_words(alert, departure, look).iter().any(|it| !matches!(it, KeyWord::Sums(_)));
+        }
+        self.words(alert, look, departure)
+            .is_none_or(|it| it.heard_at == 0 || self.may_forget(it.heard_at, look.made_ms.end))
     }
 
     /// Whether a takeover, a restore or an edit may have come between a tick and an instant.
@@ -201,6 +209,17 @@ impl Values<'_> {
             .chain(labels)
             .chain(faults.map(|it| it.from_ms..it.until_ms.min(record.until_ms)));
         all.filter(move |ms| ranges::overlap(ms, &(since * TICK_MS..until_ms)))
+    }
+
+    /// Whether some sums are among those that a leader may last have had of a site.
+    pub(super) fn may_have_said(
+        &self,
+        alert: &Alert,
+        look: &Look,
+        departure: &Departure,
+        sums: &Sums,
+    ) -> bool {
+        self.words(alert, look, departure).is_some_and(|it| it.all.contains(sums))
     }
 
     /// The sums that a leader may last have had of a site before it left.
@@ -445,7 +464,8 @@ impl Values<'_> {
             let own = words.all.iter().map(total);
             let (least, most) =
                 own.fold((f64::MAX, f64::MIN), |(least, most), it| (least.min(it), most.max(it)));
-            let may_be_unknown = self.may_lack_word(alert, departure, look);
+            // A key's word may lack the total of the other sites.
+            let may_be_unknown = alert.is_key || self.may_lack_word(alert, departure, look);
             let mut odds = Odds { may: false, must: !may_be_unknown };
             let lacks = |held: Held| !matches!(held, Held::Sight(sight, _) if sight.is_complete());
             let sites = || self.sites(look.run).in_doubt(look).map(|site| (site.number, site.held(look)));

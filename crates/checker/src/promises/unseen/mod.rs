@@ -7,6 +7,7 @@
 mod departures;
 mod filled;
 mod inferred;
+mod key_words;
 mod search;
 mod verdicts;
 

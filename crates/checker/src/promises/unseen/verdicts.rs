@@ -8,6 +8,7 @@ use safezone_zones::Limit;
 
 use super::super::{Alert, Sight, ranges};
 use super::filled::Odds;
+use super::key_words::KeyWord;
 use super::{Departure, Held, Lean, Look, Run, Site, Standing, Values};
 use crate::oracle::Truth;
 
@@ -53,6 +54,7 @@ impl Values<'_> {
         let Held::Sight(sight, Some(departure)) = held else { return Odds::NEVER };
         let (run_out, dropped) =
             (self.has_run_out(site, departure, look), self.is_dropped(site, departure, look));
+        let words = self.key_words(alert, departure, look);
         if matches!(standing, Standing::Open(_) | Standing::Held)
             || run_out.must
             || dropped.must
@@ -67,7 +69,7 @@ impl Values<'_> {
         let is_sure = || {
             let may_be_over = run_out.may
                 || dropped.may
-                || self.may_outgrow_a_floor(alert, departure, look)
+                || words != [KeyWord::Nothing] && self.may_outgrow_a_floor(alert, departure, look)
                 || self.is_low_total(alert, look.tick) && self.has_halved(alert, departure, look).may;
             matches!(standing, Standing::Calm) && sight.is_unseen() && !may_be_over
         };

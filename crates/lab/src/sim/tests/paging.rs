@@ -143,6 +143,24 @@ fn rule_3_a_site_with_no_last_word_explains_only_a_crossing_that_the_others_had_
     assert_caught(&record, &[(92, Opens)], MISSED);
 }
 
+/// The site's traffic goes on until it leaves, and that of the other sites afterward.
+#[test]
+fn rule_3_a_key_is_judged_by_the_kind_of_word_that_the_leader_has_of_it() {
+    let flows = good(0..2, 400).chain([Flow { records: 2, ..requests(1, 502, 5..400) }]).collect();
+    let mut record = story_of(ERRORS, BY[1], flows, &[away(0, 50..90)]);
+    let mut has = |change: &dyn Fn(&mut promises::Word)| {
+        let words = record.hearing.as_mut().unwrap().words.values_mut().flat_map(|it| it.values_mut());
+        assert!(words.flatten().map(change).count() > 0);
+        record.clone()
+    };
+    let (as_heard, nothing) =
+        (has(&|_| ()), has(&|it| *it = promises::Word { when_ms: it.when_ms.clone(), ..Default::default() }));
+    for record in [as_heard, nothing] {
+        assert_passes(&record, &[]);
+        assert_caught(&record, &[(70, Opens), (92, Ends)], NOT_ACROSS);
+    }
+}
+
 #[test]
 fn rule_4_a_last_word_runs_out_after_unseen_for() {
     let record =
@@ -209,15 +227,19 @@ fn rule_5_a_key_with_too_few_failing_records_is_not_back_while_a_site_that_left_
         requests(1, 502, 40..80),
         Flow { records: 1, ..requests(1, 502, 80..120) },
     ];
-    let record = story_of(&format!("{ERRORS}, min_records = 50"), BY[1], flows, &[away(0, 60..110)]);
+    let mut record = story_of(&format!("{ERRORS}, min_records = 50"), BY[1], flows, &[away(0, 60..110)]);
     assert_passes(&record, &[(43, Opens), (94, IsHeldFor(0)), (111, Reopens), (126, Ends)]);
+    assert_caught(&record, &[(43, Opens), (95, Ends)], "the filled value was not back");
+    record.hearing.as_mut().unwrap().words.clear();
     assert_caught(&record, &[(43, Opens), (95, Ends)], "its few records at hand were across");
 }
 
 #[test]
 fn rule_6_a_page_does_not_end_while_the_site_that_took_its_failure_is_unseen() {
-    let record = story(ERRORS, BY[1], &[(0, 40..80)], &[away(0, 65..110)]);
+    let mut record = story(ERRORS, BY[1], &[(0, 40..80)], &[away(0, 65..110)]);
     assert_passes(&record, &[(47, Opens), (75, IsHeldFor(0)), (112, Ends)]);
+    assert_caught(&record, &[(47, Opens), (75, IsHeldFor(0)), (95, Ends)], "the filled value was not back");
+    record.hearing.as_mut().unwrap().words.clear();
     assert_caught(&record, &[(47, Opens), (75, IsHeldFor(0)), (95, Ends)], "the sites that took its failure");
 
     let record =
