@@ -88,6 +88,9 @@ pub struct Hole {
     pub part: f64,
     /// Whether those records were acknowledged, so that the status allows for them too.
     pub is_lost: bool,
+    /// Whether they were turned away or are owed by a named source, so that UNCERTAIN may stand for SAFE while they hold a page.
+    #[serde(default)]
+    pub is_refused: bool,
 }
 
 impl Sight {

@@ -179,6 +179,7 @@ fn sight_of(gaps: &Gaps) -> Sight {
         ticks: gap.from.0..if gap.is_growing { u64::MAX } else { gap.through.0 + 1 },
         part: gap.part.fraction(),
         is_lost: is_lost(&gap.cause),
+        is_refused: !is_lost(&gap.cause) && !gap.is_nameless,
     });
     Sight::AtHand(holes.collect())
 }

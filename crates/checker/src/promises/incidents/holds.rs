@@ -109,7 +109,8 @@ impl Incidents<'_> {
     pub(super) fn may_hold(&self, span: &Span, number: usize, look: &Look) -> bool {
         let (rule, standing) = (self.case.oracle.rule, Standing::Open(span.first_opening.clone()));
         // The record does not say which sites had no room for a key.
-        if !self.alert.unwatched.is_empty() {
+        let so_far = span.first_opening.start..Tick::at(look.made_ms.end).0 + 1;
+        if self.alert.unwatched.iter().any(|ticks| ranges::overlap(ticks, &so_far)) {
             return true;
         }
         let Some(site) = self.values().sites(Run::Page).all().iter().find(|it| it.number == number) else {

@@ -349,7 +349,8 @@ impl Values<'_> {
         let (rule, tick) = (self.case.oracle.rule, look.tick);
         let by_window =
             |holes: &[Hole]| Vec::from_iter(rule.windows.iter().map(|it| uncovered(holes, it, tick)));
-        let up_to = |end: u64| by_window(&[Hole { ticks: 0..end, part: 1.0, is_lost: true }]);
+        let up_to =
+            |end: u64| by_window(&[Hole { ticks: 0..end, part: 1.0, is_lost: true, is_refused: false }]);
         let (dropped, mut all) = (self.is_dropped(site, departure, look), Vec::new());
         let is_low = self.is_low_total(alert, tick);
         let halved = if is_low { self.has_halved(alert, departure, look) } else { Odds::NEVER };

@@ -24,7 +24,8 @@ pub fn sights(case: &Case) -> BTreeMap<usize, Vec<Spell>> {
             fault.kind,
             FaultKind::InputLost { .. } | FaultKind::NewLog(_) | FaultKind::Duplicate { .. }
         ) {
-            let lost = Hole { ticks: 0..Tick::at(when_ms.end).0, part: 1.0, is_lost: true };
+            let lost =
+                Hole { ticks: 0..Tick::at(when_ms.end).0, part: 1.0, is_lost: true, is_refused: false };
             add(site, when_ms.clone(), Sight::AtHand(vec![lost]));
         }
         if fault.kind.is_silence()
@@ -39,11 +40,18 @@ pub fn sights(case: &Case) -> BTreeMap<usize, Vec<Spell>> {
             add(site, when_ms, Sight::Missing);
         }
     }
-    let restarts = record.restarts.iter().map(|it| (it.site, &it.when_ms));
-    for (site, when_ms) in record.refusals.iter().map(|it| (it.site, &it.when_ms)).chain(restarts) {
+    let restarts = record.restarts.iter().map(|it| (it.site, &it.when_ms, false));
+    for (site, when_ms, is_refused) in
+        record.refusals.iter().map(|it| (it.site, &it.when_ms, true)).chain(restarts)
+    {
         let last_ms = when_ms.end.min(record.until_ms) + case.news_ticks() * TICK_MS;
         let hole = |end| {
-            Sight::AtHand(vec![Hole { ticks: Tick::at(when_ms.start).0..end, part: 1.0, is_lost: false }])
+            Sight::AtHand(vec![Hole {
+                ticks: Tick::at(when_ms.start).0..end,
+                part: 1.0,
+                is_lost: false,
+                is_refused,
+            }])
         };
         add(site, when_ms.start..last_ms, hole(u64::MAX));
         add(
