@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use safezone_protocol::timing::Schedule;
 use safezone_protocol::{Bounds, TICK_MS};
 use safezone_rules::sums::{Arithmetic, Node, NodeId, Tally};
-use safezone_rules::{FieldKind, GroupBy, Rule, RuleSet, Window};
+use safezone_rules::{FieldKind, GroupBy, Rule, RuleSet, Window, distinct};
 use serde::Serialize;
 
 /// The program itself, and its buffers for requests.
@@ -38,6 +38,16 @@ const CALM_KEYS_PART: f64 = 0.09;
 /// With this many keys, some key has news at every beat even while all are calm.
 const KEYS_WITH_CONSTANT_NEWS: f64 = 4000.0;
 
+/// For a distinct count: a key's set, and each value in it, with the room that it has to grow.
+const SET_BYTES: f64 = 200.0;
+const VALUE_BYTES: f64 = 24.0;
+/// A set drops the values that can no longer matter, and then has at most about so many.
+const MOST_VALUES: f64 = 150_000.0;
+/// A hash as it enters the window, and its place as it leaves.
+const HASH_ON_WIRE_BYTES: f64 = 8.0;
+/// About so many of a key's hashes are sent, however many it has.
+const MOST_HASHES: f64 = 1.5 * distinct::EXACT as f64;
+
 /// Few fleets have more sites.
 const LARGE_FLEET: f64 = 1000.0;
 
@@ -59,6 +69,13 @@ pub struct Load {
     pub records_per_s: u32,
     /// How many different keys those have, for each rule that is grouped by a string.
     pub keys: u32,
+    /// How many different values those have in a window, over all keys, for each distinct rule.
+    pub values: u32,
+}
+
+impl Load {
+    /// What `values` is taken to be unless somebody says.
+    pub const USUAL_VALUES: u32 = 1_000_000;
 }
 
 /// The cost of one rule, or of a whole file, at one site. Traffic counts both directions, with all headers.
@@ -104,6 +121,8 @@ enum Part {
     Slots(Table),
     /// Those of the rule with this fingerprint.
     Statements(u64),
+    /// Those of the distinct rule with this fingerprint.
+    Sets(u64),
     /// A tally over a window, by the key of its first sum.
     Sums(Option<Table>, u64, Window),
 }
@@ -208,7 +227,21 @@ impl Load {
                 panes.sum::<f64>() + totals,
             ));
         }
+        if rule.is_distinct() {
+            let bytes = keys * SET_BYTES + self.values_of(rules, rule, &bands, MOST_VALUES) * VALUE_BYTES;
+            parts.push((Part::Sets(rule.fingerprint), bytes));
+        }
         parts
+    }
+
+    /// How many values a distinct rule's keys have in a window, if none counts for more than `most`.
+    fn values_of(self, rules: &RuleSet, rule: &Rule, bands: &[(f64, f64)], most: f64) -> f64 {
+        let most = match rule.distinct().map(|it| &rules.fields()[it.field].kind) {
+            Some(FieldKind::Category { values }) => most.min(values.len() as f64 + 1.0),
+            _ => most,
+        };
+        let values = f64::from(self.values).min(f64::from(self.records_per_s) * seconds(rule.window_ticks));
+        bands.iter().map(|(keys, part)| (values * part).clamp(*keys, keys * most)).sum()
     }
 
     /// The messages while the rule is calm, and while it is busy.
@@ -239,7 +272,13 @@ impl Load {
                 }
             }
         };
-        [calm, busy]
+        let hashes = if rule.is_distinct() {
+            self.values_of(rules, rule, &Spread::Zipf.bands(keys), MOST_HASHES)
+        } else {
+            0.0
+        };
+        let content_bytes_per_s = hashes * HASH_ON_WIRE_BYTES / seconds(rule.window_ticks);
+        [calm, busy.join(Flow { content_bytes_per_s, ..busy })]
     }
 
     /// How many keys a site holds for a rule. A plain rule counts as one key.
@@ -334,7 +373,7 @@ mod tests {
                 "window = '5m'\nfields.key.type = 'string'\n[[rule]]\nname = 'r'\nby = ['key']\nvalue = 'count()'\n{limit}"
             );
             let rules = RuleSet::parse(&text).unwrap();
-            Load { records_per_s: 150_000, keys }.most_sites(&rules, &rules.rules()[0])
+            Load { records_per_s: 150_000, keys, values: 0 }.most_sites(&rules, &rules.rules()[0])
         };
         assert!(most_sites("below = 3000", 200_000).is_some_and(|most| (160.0..170.0).contains(&most)));
         for (limit, keys) in [("below = 3000", 10_000), ("below = 1", 200_000), ("above = 3000", 200_000)] {

@@ -5,6 +5,7 @@
 
 pub mod cases;
 pub mod command;
+pub mod distinct;
 pub mod estimate;
 mod fleet;
 mod machine;
@@ -129,6 +130,17 @@ fn replay_in_pool(trace: &mut dyn Trace, ways: &[Options], progress: impl Fn(u64
         protocols.iter().all(|it| *it == Protocol::Floors) || !rules.rules().iter().any(Rule::has_own_limits),
         "only the protocol that ships can replay a rule that takes its limits from a table"
     );
+    if let Some(rule) = rules.rules().iter().find(|rule| rule.is_distinct()) {
+        ensure!(
+            trace.batch(0, 0).is_some(),
+            "`{}` counts distinct values, and this input has only sums; replay logs",
+            rule.name
+        );
+        ensure!(
+            protocols.iter().all(|it| *it == Protocol::Floors),
+            "only the protocol that ships can replay a distinct count"
+        );
+    }
     let mut worlds: Vec<_> =
         ways.iter().flat_map(|options| worlds(&rules, shape, &fleet, options)).collect::<Result<_>>()?;
     let tick_sums = shape.sites * rules.pane_keys().len();
@@ -262,6 +274,7 @@ impl Outcome {
             rounds,
             messages_per_tick: meter.messages_per_tick,
             packets_per_tick: meter.packets_per_tick,
+            wire_bytes_by_tick: meter.wire_bytes_by_tick,
         }
     }
 }

@@ -11,13 +11,22 @@ pub(super) struct Meter {
     pub messages_per_tick: Vec<u64>,
     pub packets_per_tick: Vec<u64>,
     pub wire_bytes: u64,
+    /// Those by the end of each tick.
+    pub wire_bytes_by_tick: Vec<u64>,
     counted: SiteTraffic,
 }
 
 impl Meter {
     pub fn new(start_ms: u64) -> Self {
         let (messages_per_tick, packets_per_tick, wire_bytes, counted) = Default::default();
-        Self { start_ms, messages_per_tick, packets_per_tick, wire_bytes, counted }
+        Self {
+            start_ms,
+            messages_per_tick,
+            packets_per_tick,
+            wire_bytes,
+            wire_bytes_by_tick: Vec::new(),
+            counted,
+        }
     }
 
     /// Counts one message at the instant it is sent.
@@ -33,6 +42,7 @@ impl Meter {
         let before = std::mem::replace(&mut self.counted, total);
         self.packets_per_tick.push(total.packets - before.packets);
         self.wire_bytes += total.resent_bytes - before.resent_bytes;
+        self.wire_bytes_by_tick.push(self.wire_bytes);
     }
 
     pub fn worst_10s_messages(&self) -> u64 {
@@ -41,7 +51,7 @@ impl Meter {
     }
 }
 
-fn wire_bytes(payload_bytes: usize) -> usize {
+pub(super) fn wire_bytes(payload_bytes: usize) -> usize {
     let frame_bytes = frame_bytes(payload_bytes);
     frame_bytes + frame_bytes.div_ceil(PACKET_PAYLOAD_BYTES) * PACKET_OVERHEAD_BYTES
 }

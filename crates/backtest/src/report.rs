@@ -92,6 +92,9 @@ pub struct Report {
     /// The same for packets with data, those that TCP sent again included.
     #[serde(skip)]
     pub packets_per_tick: Vec<u64>,
+    /// The wire bytes by the end of each tick since the replay began, the last of which is its end.
+    #[serde(skip)]
+    pub wire_bytes_by_tick: Vec<u64>,
     /// How long the coordinators worked.
     #[serde(skip)]
     pub work: Work,
@@ -117,6 +120,12 @@ impl Report {
     /// Wire bytes per site per second.
     pub fn byte_rate(&self) -> f64 {
         self.wire_bytes as f64 / self.sites as f64 / self.seconds
+    }
+
+    /// The same over so many last ticks, which leaves out what a fleet sends once as it starts.
+    pub fn last_byte_rate(&self, ticks: usize) -> Option<f64> {
+        let bytes = self.wire_bytes - self.wire_bytes_by_tick.iter().rev().nth(ticks)?;
+        Some(bytes as f64 / self.sites as f64 / (ticks as f64 * safezone_protocol::TICK_MS as f64 / 1e3))
     }
 }
 

@@ -9,6 +9,7 @@ use safezone_coordinator::json::{Partial, ReasonCode, RuleStatus};
 use safezone_protocol::{Caveat, Gaps, LogId, SealedTick, TICK_MS, Tick};
 use safezone_rules::table::{Tables, read_number};
 
+use super::distinct::Counts;
 use super::report::{Change, State};
 use super::trace::{Shape, Trace};
 
@@ -28,6 +29,8 @@ pub(super) struct Truth {
     numbers: Vec<Vec<u32>>,
     /// Only the sites that may be left out of a cut need sums of their own: those that go down, or all if a rule picks among them.
     pub fallible: BTreeSet<u32>,
+    /// What the record lacks of distinct rules.
+    counts: Counts,
 }
 
 /// What one protocol's changes were worth.
@@ -47,7 +50,7 @@ impl Truth {
             until_ms: ticks * TICK_MS,
             faults: outages(down).into_iter().chain(has_random_loss.then_some(lossy)).collect(),
             // The loss of a leader excuses nothing, so the checker need not know of the standbys.
-            ..Record::new(sites, 1, Ledger::new(&[trace.rules().source()])?)
+            ..Record::new(sites, 1, Ledger::of_sums(trace.rules().source())?)
         };
         let mut fallible: BTreeSet<u32> = down.iter().flatten().copied().collect();
         if trace.rules().rules().iter().any(has_own_sites) {
@@ -64,11 +67,13 @@ impl Truth {
                 record.ledger.add_to_site(ack, &[], &[]);
             }
         }
-        Ok(Self { record, lease_ms: trace.rules().lease_ms(), numbers: Vec::new(), fallible })
+        let counts = Counts::new(trace.rules());
+        Ok(Self { record, lease_ms: trace.rules().lease_ms(), numbers: Vec::new(), fallible, counts })
     }
 
     /// Takes one tick's input: that of all sites, and that of each fallible one.
     pub fn push(&mut self, trace: &dyn Trace, tick: Tick, total: &Input, own: &[(u32, Input)]) {
+        self.counts.push(trace, tick.0);
         let rows = self.rows(trace, total);
         self.record.ledger.add_to_total(tick, &total.pane, &rows);
         for (site, input) in own {
@@ -123,6 +128,7 @@ impl Truth {
 
     /// The rules read these tables all through.
     pub fn go_by(&mut self, tables: &Tables) {
+        self.counts.go_by(tables);
         for (name, table) in tables.by_name.iter() {
             for row in table.rows() {
                 let numbers = table.columns().iter().zip(row.cells()).skip(1);
@@ -145,11 +151,15 @@ impl Truth {
 
     /// The truth about the rule with this index.
     pub fn oracle(&self, rule: usize) -> Option<Oracle<'_>> {
-        Oracle::of_config(&self.record.ledger, 0).nth(rule)
+        let name = &self.record.ledger.configs()[0].rules().get(rule)?.name;
+        self.oracles().find(|it| it.rule.name == *name)
     }
 
     /// Judges one protocol's changes.
     pub fn judge(&mut self, changes: &[Change]) -> Judgment {
+        let counted = self.counts.judge(changes, self.record.from_ms..self.record.until_ms);
+        let judged = BTreeSet::from_iter(self.oracles().map(|it| it.rule.name.clone()));
+        let changes = &Vec::from_iter(changes.iter().filter(|it| judged.contains(&it.rule)).cloned());
         let streamed =
             changes.iter().map(|change| sighting(change, 0, Channel::Stream { resumed: true }, change.at_ms));
         self.record.sightings = streamed.chain(self.polls(changes)).collect();
@@ -158,7 +168,8 @@ impl Truth {
         let Verdict {
             broken, late_under_loss, mut alert_delays_ms, partial_delays_ms, waited_delays_ms, ..
         } = promises::check_replay(&self.record, &left_out);
-        alert_delays_ms.extend(partial_delays_ms.into_iter().chain(waited_delays_ms));
+        alert_delays_ms
+            .extend(partial_delays_ms.into_iter().chain(waited_delays_ms).chain(counted.alert_delays_ms));
         let down: BTreeSet<usize> = self.outages().filter_map(|fault| fault.kind.site()).collect();
         // These reasons come from the records, and need no outage. The checker has judged whether the records gave cause.
         let blames_records = |change: &Change| {
@@ -189,7 +200,9 @@ impl Truth {
             [broken, late_under_loss].map(|all| all.iter().map(ToString::to_string).collect::<Vec<_>>());
         // Under loss a healthy site can miss a cut's deadline. To say so is late, and not wrong.
         let is_lossy = self.record.faults.iter().any(|fault| fault.kind == FaultKind::Lossy);
-        if is_lossy { &mut late_under_loss } else { &mut broken_promises }.extend(dropped.chain(doubts));
+        if is_lossy { &mut late_under_loss } else { &mut broken_promises }
+            .extend(dropped.chain(doubts).chain(counted.late));
+        broken_promises.extend(counted.wrong);
         Judgment { broken_promises, late_under_loss, alert_delays_ms }
     }
 

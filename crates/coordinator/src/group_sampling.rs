@@ -139,7 +139,7 @@ async fn ask_for_group(
     let wanted =
         Wanted { group: &group, by: &[], goal: Goal::Top(1), keeps_empty_rows: true, bytes: Wanted::BYTES };
     let (_, found) = ask(replica, asker, stored, rule, wanted).await?;
-    if !found.answered.is_empty() {
+    if !found.answered.is_empty() && found.outcome.has_total {
         let is_seen = found.answered.iter().any(|(_, summary)| summary.rows > 0);
         replica.group_values.add_reading(
             rule,

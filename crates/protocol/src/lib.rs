@@ -65,7 +65,7 @@ pub use lineage::{Edition, Lineage};
 pub use monitor::may_fire_on_silence;
 pub use progress::{Glance, Progress, Wait, Work};
 pub use scope_status::{Crowding, ScopeStatus};
-pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, SourcesSummary, Span, Uncounted};
+pub use sealed::{InputHealth, NoKeys, RecentInput, SealedTick, Sets, SourcesSummary, Span, Uncounted};
 pub use status::{
     AlertId, BlindSpot, Change, Cut, Decision, Group, Inputs, Mover, OtherMovers, Reason, RegionMover,
     Status, Unseen,

@@ -46,6 +46,7 @@ impl Renumbering {
         self.apply(&mut report.gaps);
         self.apply(&mut report.uncounted.no_keys);
         self.apply(&mut report.ledgers);
+        self.apply(&mut report.hashes);
         report.samples.retain_mut(|sample| self.of(sample.rule).map(|index| sample.rule = index).is_some());
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use safezone_rules::RuleSet;
+use safezone_rules::distinct::Bound;
 use serde::{Deserialize, Serialize};
 
 use crate::{Caveat, Gaps, GroupSums, LogId, Tick};
@@ -114,6 +115,16 @@ impl Uncounted {
     }
 }
 
+/// The hashes behind a distinct rule's counts. They are too many to copy at each tick, so they are read only if a leader asks.
+pub trait Sets: std::fmt::Debug + Send + Sync {
+    /// Whether it still has those of a sealed tick.
+    fn has(&self, tick: Tick) -> bool;
+
+    /// Appends a key's hashes at such a tick that are below a bound, in order: all, or the first
+    /// [`KEPT`](safezone_rules::distinct::KEPT). A rule with no keys has the empty one.
+    fn read(&self, tick: Tick, key: &[u8], bound: Bound, hashes: &mut Vec<u64>);
+}
+
 /// A site's window at a sealed tick.
 #[derive(Clone, Debug)]
 pub struct SealedTick {
@@ -126,6 +137,8 @@ pub struct SealedTick {
     /// The groups of each keyed rule, by index, at the ticks for which
     /// [`Site::wants_groups`](crate::site::Site::wants_groups).
     pub groups: Vec<(usize, Arc<GroupSums>)>,
+    /// The sets of each distinct rule, by index, at the ticks that have its sums or groups.
+    pub sets: Vec<(usize, Arc<dyn Sets>)>,
     /// For each rule, the batches in its window.
     pub spans: Vec<Option<Span>>,
     /// What the sums do not cover, for each rule that has gaps, by index and in order.

@@ -20,7 +20,7 @@ const MAX_EARLY_BYTES: usize = 256 << 10;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
 /// Some of one direction's bytes, and how far the other direction has come.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Chunk {
     /// How many bytes come before these.
     pub offset: u64,

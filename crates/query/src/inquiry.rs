@@ -73,6 +73,8 @@ struct Site {
 pub struct Outcome {
     /// The sums of all rows.
     pub total: Vec<i128>,
+    /// Whether those give the value of all rows together. The distinct counts of several rows do not.
+    pub has_total: bool,
     /// The best rows that are known, best first. Their sums are exact.
     pub rows: Vec<Row>,
     /// How many of the first of them no row that is left out can beat.
@@ -270,6 +272,14 @@ impl Inquiry {
         self.sites[index].as_ref().map(|site| &site.summary)
     }
 
+    /// The sites that have a record of a row of its outcome.
+    pub(crate) fn holders(&self, row: &Row) -> Vec<usize> {
+        let row = self.indexes[&(row.class, row.key.clone())];
+        let holds =
+            |site: &Site| site.said.rows.get(&row).is_some_and(|sums| sums.iter().any(|sum| *sum != 0));
+        (0..self.sites.len()).filter(|index| self.sites[*index].as_ref().is_some_and(holds)).collect()
+    }
+
     /// What has been found.
     pub fn outcome(&self) -> Outcome {
         let standings = self.standings();
@@ -280,7 +290,13 @@ impl Inquiry {
             let (class, key) = self.keys[row.row].clone();
             Row { class, key, sums: row.sums.clone(), rank: *rank }
         };
-        Outcome { rows: top.iter().map(row).collect(), total: self.total(), proved_rows, is_proved }
+        Outcome {
+            rows: top.iter().map(row).collect(),
+            total: self.total(),
+            has_total: true,
+            proved_rows,
+            is_proved,
+        }
     }
 
     /// How many rows are looked at in a round that proves nothing.

@@ -16,6 +16,7 @@ mod standings;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unions;
 mod weights;
 mod witness;
 
@@ -25,4 +26,5 @@ pub use plan::Plan;
 pub use ranking::Goal;
 pub use running::flaw_in_words;
 pub use table::{RowList, Table};
+pub use unions::{HashReply, HashRequest, Unions};
 pub use witness::{Rows, Witness};

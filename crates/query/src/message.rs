@@ -1,10 +1,12 @@
 //! What the leader asks a site, and what it answers. The links carry these as bytes, and no status rests on them.
 
+use safezone_rules::distinct::Secret;
 use safezone_rules::{GroupKey, Pins, Query};
 use safezone_zones::Limit;
 use serde::{Deserialize, Serialize};
 
 use crate::score::Score;
+use crate::{HashReply, HashRequest};
 
 /// No message is longer, so that a report never waits long behind one.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 10;
@@ -24,6 +26,8 @@ pub enum Question {
     Begin(Box<Scope>, Request),
     /// More of the rows that the question with this id had it make.
     More(u64, Request),
+    /// The hashes behind some of those rows, if they are of a distinct count.
+    Hashes(u64, HashRequest),
 }
 
 /// Which rows are meant.
@@ -93,6 +97,8 @@ pub enum Answer {
     Begun(Summary, Reply),
     /// For [`Question::More`].
     More(Reply),
+    /// For [`Question::Hashes`].
+    Hashes(HashReply),
 }
 
 /// All of one site's rows.
@@ -140,12 +146,23 @@ impl Scope {
 impl Question {
     /// Its bytes.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(FORMAT, self)).expect("a vector takes any message")
+        let bytes = match self {
+            Self::Begin(scope, _) if scope.query.secret != Secret::default() => {
+                postcard::to_stdvec(&(FORMAT, self, scope.query.secret))
+            }
+            _ => postcard::to_stdvec(&(FORMAT, self)),
+        };
+        bytes.expect("a vector takes any message")
     }
 
     /// The question that has these bytes, if any has.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= MAX_MESSAGE_BYTES)?).ok()
+        let bytes = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= MAX_MESSAGE_BYTES)?;
+        let (mut question, rest) = postcard::take_from_bytes(bytes).ok()?;
+        if let Self::Begin(scope, _) = &mut question {
+            scope.query.secret = postcard::from_bytes(rest).unwrap_or_default();
+        }
+        Some(question)
     }
 }
 

@@ -24,6 +24,13 @@ pub enum Goal {
     Across,
 }
 
+impl Goal {
+    /// How many rows are wanted.
+    pub(crate) fn top(self) -> usize {
+        if let Self::Top(top) | Self::Pushing(top) = self { top } else { usize::MAX }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Ranking {
     pub goal: Goal,
@@ -53,7 +60,7 @@ impl Ranking {
 
     /// How many rows are wanted.
     pub fn top(&self) -> usize {
-        if let Goal::Top(top) | Goal::Pushing(top) = self.goal { top } else { usize::MAX }
+        self.goal.top()
     }
 
     /// The bar while fewer rows are known than are wanted.

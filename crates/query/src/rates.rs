@@ -7,8 +7,9 @@ use safezone_rules::{Rule, Window};
 use safezone_zones::{Binary, Expr, Statistic};
 
 /// A rule's statistic, in which each total that is divided by its window's length is divided by the time that was `read`.
+/// A distinct count becomes the total of the sites' own, until [`Unions`](crate::Unions) has put the fleet's in its place.
 pub fn over(rule: &Rule, read: RangeInclusive<Tick>) -> Statistic {
-    let mut statistic = rule.condition.statistic.clone();
+    let mut statistic = rule.condition.statistic.additive();
     if let Statistic::Totals { formula, .. } = &mut statistic {
         shorten(formula, rule, &read);
     }

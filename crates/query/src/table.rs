@@ -3,6 +3,7 @@
 use std::hint::black_box;
 
 use hashbrown::HashTable;
+use safezone_rules::distinct::{self, Bound, COUNT_SUM, Smallest};
 use safezone_rules::sums::SplitRows;
 use safezone_rules::{GroupKey, KeyRef};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -20,6 +21,8 @@ pub struct RowList {
     keys: Vec<u8>,
     bounds: Vec<usize>,
     sums: Vec<i128>,
+    /// For a distinct count, each record's row and hash.
+    seen: Vec<(usize, u64)>,
 }
 
 impl SplitRows for RowList {
@@ -33,12 +36,16 @@ impl SplitRows for RowList {
     fn sums(&mut self) -> &mut [i128] {
         &mut self.sums
     }
+
+    fn saw(&mut self, row: usize, hash: u64) {
+        self.seen.push((row, hash));
+    }
 }
 
 impl RowList {
     /// No rows, for a rule with so many sums.
     pub fn new(dims: usize) -> Self {
-        Self { dims, keys: Vec::new(), bounds: vec![0], sums: Vec::new() }
+        Self { dims, keys: Vec::new(), bounds: vec![0], sums: Vec::new(), seen: Vec::new() }
     }
 
     /// Removes every row, and keeps the memory.
@@ -46,6 +53,7 @@ impl RowList {
         self.keys.clear();
         self.bounds.truncate(1);
         self.sums.clear();
+        self.seen.clear();
     }
 
     fn len(&self) -> usize {
@@ -69,6 +77,8 @@ pub struct Table {
     /// Each row's index, and half of its key's hash.
     index: HashTable<(u32, u32)>,
     rows: RowList,
+    /// For a distinct count, the hashes of each row, and the memory that those take.
+    sets: (Vec<Smallest>, usize),
 }
 
 /// The table takes a slot from the low bits, and a tag from the high ones.
@@ -79,38 +89,63 @@ fn widen(hash: u32) -> u64 {
 impl Table {
     /// A table with no rows, for a rule with so many sums.
     pub fn new(dims: usize, seed: u64) -> Self {
-        Self { seed, index: HashTable::new(), rows: RowList::new(dims) }
+        Self { seed, index: HashTable::new(), rows: RowList::new(dims), sets: Default::default() }
     }
 
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
         let RowList { keys, bounds, sums, .. } = &self.rows;
-        keys.len() + size_of_val(&sums[..]) + size_of_val(&bounds[..]) + 9 * self.index.capacity()
+        let sets = size_of_val(&self.sets.0[..]) + self.sets.1;
+        keys.len() + size_of_val(&sums[..]) + size_of_val(&bounds[..]) + 9 * self.index.capacity() + sets
     }
 
     /// Adds the rows of another.
     pub fn merge(&mut self, other: &Self) {
         self.add(&other.rows);
+        for (theirs, set) in other.sets.0.iter().enumerate() {
+            let key = other.rows.key(theirs);
+            let row = self.row(key, self.hash(key));
+            set.iter().for_each(|hash| self.saw(row, hash));
+        }
+    }
+
+    /// Gives each row the count of its values, once it has all of its records.
+    pub fn count_values(&mut self) {
+        self.sets.0.resize_with(self.rows.len(), Smallest::default);
+        for (sums, set) in self.rows.sums.chunks_mut(self.rows.dims).zip(&mut self.sets.0) {
+            sums[COUNT_SUM] = distinct::count(set.sort()).into();
+        }
+    }
+
+    fn saw(&mut self, row: usize, hash: u64) {
+        let (sets, bytes) = &mut self.sets;
+        sets.resize_with(self.rows.len(), Smallest::default);
+        *bytes -= sets[row].bytes();
+        sets[row].add(hash);
+        *bytes += sets[row].bytes();
     }
 
     /// Adds some rows.
     pub fn add(&mut self, more: &RowList) {
+        let mut ours = Vec::new();
         for start in (0..more.len()).step_by(LOOKED_UP_AT_ONCE) {
             let theirs = start..more.len().min(start + LOOKED_UP_AT_ONCE);
             let mut hashes = [0; LOOKED_UP_AT_ONCE];
             hashes.iter_mut().zip(theirs.clone()).for_each(|(hash, row)| *hash = self.hash(more.key(row)));
             self.preload(&hashes[..theirs.len()]);
             for (theirs, hash) in theirs.zip(hashes) {
-                let start = self.row(more.key(theirs), hash) * more.dims;
-                let sums = self.rows.sums[start..].iter_mut().zip(more.sums_of(theirs));
+                let row = self.row(more.key(theirs), hash);
+                ours.extend((!more.seen.is_empty()).then_some(row));
+                let sums = self.rows.sums[row * more.dims..].iter_mut().zip(more.sums_of(theirs));
                 sums.for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
             }
         }
+        more.seen.iter().for_each(|(theirs, hash)| self.saw(ours[*theirs], *hash));
     }
 
     /// Brings the rows that these hashes likely stand for into the cache. No load of one pass waits for another.
     fn preload(&self, hashes: &[u32]) {
-        let (RowList { dims, keys, bounds, sums }, mut rows) = (&self.rows, [0; LOOKED_UP_AT_ONCE]);
+        let (RowList { dims, keys, bounds, sums, .. }, mut rows) = (&self.rows, [0; LOOKED_UP_AT_ONCE]);
         for (row, &hash) in rows.iter_mut().zip(hashes) {
             *row =
                 self.index.find(widen(hash), |(_, known)| *known == hash).map_or(0, |(row, _)| *row as usize);
@@ -155,5 +190,9 @@ impl Rows for Table {
     fn slot_of(&self, key: &GroupKey) -> Option<usize> {
         let key = KeyRef::new(key.as_bytes());
         self.find(key, self.hash(key))
+    }
+
+    fn hashes(&self, slot: usize, bound: Bound) -> Option<Vec<u64>> {
+        Some(self.sets.0.get(slot)?.iter().take_while(|hash| *hash < bound.0).collect())
     }
 }

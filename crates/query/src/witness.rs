@@ -1,12 +1,12 @@
 //! A site's half: it has its rows, and remembers which of them it has spoken of.
 
 use fixedbitset::FixedBitSet;
-use safezone_rules::GroupKey;
+use safezone_rules::{GroupKey, distinct};
 use safezone_zones::Condition;
 
 use crate::message::{Pick, Rest, Search, size_of};
 use crate::score::{Best, Promise, Scorer, in_turn};
-use crate::{MAX_MESSAGE_BYTES, Reply, Request, Summary};
+use crate::{HashReply, HashRequest, MAX_MESSAGE_BYTES, Reply, Request, Summary};
 
 /// Room for the rest of a message.
 const ENVELOPE_BYTES: usize = 512;
@@ -27,6 +27,11 @@ pub trait Rows {
 
     /// The slot of a key's row, if it has one.
     fn slot_of(&self, key: &GroupKey) -> Option<usize>;
+
+    /// The smallest hashes behind a row's distinct count that are below a bound, in order. `None` if it has them no longer.
+    fn hashes(&self, _slot: usize, _bound: distinct::Bound) -> Option<Vec<u64>> {
+        None
+    }
 }
 
 /// Answers the requests of one inquiry.
@@ -73,6 +78,11 @@ impl Witness {
             self.search(search, &mut reply, fits)?;
         }
         Some(Reply { left: self.left.count_ones(..) as u64, ..reply })
+    }
+
+    /// `None` if it has no hashes for its rows.
+    pub fn hashes(&self, request: &HashRequest) -> Option<HashReply> {
+        request.answer(&*self.rows)
     }
 
     fn search(

@@ -138,6 +138,9 @@ fn groups(rule: &Rule) -> Option<String> {
             Some(zones) if zones.needs_witness() => {
                 "; a key costs no traffic at a site that has enough of it, and over 1,000 keys"
             }
+            Some(_) if rule.is_distinct() => {
+                "; a key costs no traffic while each site is within its share of the limit"
+            }
             Some(_) => "; a key that is safe at every site costs no traffic",
             None => "; there is no default zone, so every key costs traffic",
         };

@@ -7,6 +7,7 @@ pub mod chance;
 mod compile;
 mod decimal;
 mod diff;
+pub mod distinct;
 mod duration;
 mod error;
 mod explain;
@@ -53,7 +54,7 @@ pub use crate::query::{Pins, Query, Shortcut};
 pub use crate::rule::Rule;
 pub use crate::selector::SiteSelector;
 pub use crate::sums::Lacking;
-use crate::sums::{Grouping, MergedRecipe, Node, Requirement, Tally};
+use crate::sums::{Grouping, MergedRecipe, Node, Requirement, Split, Tally};
 pub use crate::window::Window;
 
 /// A configuration file, checked and compiled.
@@ -67,6 +68,7 @@ pub struct RuleSet {
     coordinators_apart_ms: u64,
     freshness: Option<Freshness>,
     weight_field: Option<String>,
+    secret: distinct::Secret,
     fields: Vec<Field>,
     requirements: Arc<[Requirement]>,
     max_magnitudes: Vec<i64>,
@@ -74,6 +76,7 @@ pub struct RuleSet {
     rules: Vec<Rule>,
     merged: MergedRecipe,
     groupings: Vec<Arc<Grouping>>,
+    distinct_splits: Vec<Split>,
     overlap: Option<Overlap>,
 }
 
@@ -143,6 +146,7 @@ impl RuleSet {
             coordinators_apart_ms: self.coordinators_apart_ms,
             freshness: self.freshness.clone(),
             weight_field: self.weight_field.clone(),
+            secret: self.secret,
             requirements: self.requirements.clone(),
             ..Self::new(self.source.clone(), self.lease_ms, fields, rules)
         }
@@ -173,12 +177,14 @@ impl RuleSet {
         Self {
             digest: xxh3_64(source.as_bytes()),
             source,
+            distinct_splits: rules.iter().filter_map(|rule| Split::by_own_keys(&fields, rule)).collect(),
             lease_ms,
             unseen_for_ms: file::DEFAULT_UNSEEN_FOR_MS,
             source_policy: SourcePolicy::DEFAULT,
             coordinators_apart_ms: file::DEFAULT_COORDINATORS_APART_MS,
             freshness: None,
             weight_field: None,
+            secret: distinct::Secret::default(),
             fields,
             requirements: Arc::default(),
             max_magnitudes,
@@ -291,6 +297,16 @@ impl RuleSet {
     /// Its keyed rules, each in one grouping.
     pub fn groupings(&self) -> &[Arc<Grouping>] {
         &self.groupings
+    }
+
+    /// Whether the file has a `distinct_secret`.
+    pub fn has_distinct_secret(&self) -> bool {
+        self.secret != distinct::Secret::default()
+    }
+
+    /// For each of its distinct rules, in order, the values that a batch has.
+    pub fn sightings(&self, batch: &Batch) -> Vec<distinct::Sightings> {
+        self.distinct_splits.iter().map(|split| distinct::Sightings::of(split, batch)).collect()
     }
 
     /// Adds a batch's records to a pane. Keyed rules are not in it: see [`Self::groupings`].

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::distinct::Secret;
 use crate::duration::TICK_MS;
 use crate::syntax::{self, Ast, Comparison, Form, Operator};
 use crate::{Field, FieldKind, Presence, Rule, RuleSet, file};
@@ -26,6 +27,9 @@ pub struct Query {
     pub window: String,
     /// Its `min_records`.
     pub min_records: Option<u64>,
+    /// How `distinct` hashes values. A question has it after all else, where a site of an earlier release does not look.
+    #[serde(skip)]
+    pub secret: Secret,
 }
 
 /// By field, the one value that a record must have there, as a key spells it.
@@ -47,7 +51,7 @@ impl Query {
     pub fn over(file: &RuleSet) -> Self {
         let mut fields = file.fields().to_vec();
         fields.dedup_by(|later, first| later.name == first.name);
-        Self { fields, window: file::usual_window(file.source()), ..Self::default() }
+        Self { fields, window: file::usual_window(file.source()), secret: file.secret, ..Self::default() }
     }
 
     /// What each site adds up for a rule of `set`. It also has the fields of these `more` names.
@@ -65,6 +69,7 @@ impl Query {
             filter: rule.filter.clone(),
             by: rule.key_names().cloned().collect(),
             window: format!("{}ms", rule.window_ticks * TICK_MS),
+            secret: rule.distinct().map(|it| it.secret).unwrap_or_default(),
             ..Self::default()
         }
     }

@@ -7,6 +7,7 @@ use anyhow::Context;
 use futures::{StreamExt, stream};
 use safezone_net::Client;
 use safezone_protocol::Caveat;
+use safezone_rules::distinct::{self, COUNT_SUM, Smallest};
 use safezone_rules::table::OwnLimit;
 use safezone_rules::{Rule, RuleSet};
 use safezone_zones::{Finding, Undefined};
@@ -48,6 +49,9 @@ pub struct Testimony {
     pub last: Option<u64>,
     /// The rule's sums over those batches, as decimal strings, since they outgrow JSON's numbers.
     pub sums: Vec<String>,
+    /// For a distinct rule, the smallest hashes of its values, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hashes: Vec<u64>,
     /// Why the log cannot speak for the whole window, if it cannot.
     #[schema(value_type = Option<Value>)]
     pub caveat: Option<Caveat>,
@@ -208,13 +212,18 @@ impl Claim {
 
         let (mut total, mut problems) = (vec![0; condition.dims()], Vec::new());
         let remembered = Vec::from_iter(answers.iter().map(|answer| answer.as_ref().ok()?.remembered));
+        let mut hashes = Smallest::default();
         for (witness, answer) in self.witnesses.iter().zip(answers) {
+            answer.iter().flat_map(|said| &said.hashes).for_each(|hash| hashes.add(*hash));
             match witness.check(answer, total.len()) {
                 Ok(sums) => window::add(&mut total, &sums),
                 Err((verdict, detail)) => {
                     problems.push(Problem { verdict, site: Some(witness.site.clone()), detail });
                 }
             }
+        }
+        if rule.is_distinct() {
+            total[COUNT_SUM] = total[COUNT_SUM].min(distinct::count(hashes.sort()).into());
         }
         let mut recomputed_value = None;
         // A group that has lost its sites is resolved on a cut of none, which claims no value.
@@ -324,6 +333,7 @@ mod tests {
             first,
             last,
             sums: vec!["4".into(), "12".into()],
+            hashes: Vec::new(),
             caveat: None,
             remembered: None,
         };
@@ -377,8 +387,15 @@ mod tests {
                     tick: None,
                 }],
             };
-            let said =
-                Testimony { log, first, last, sums: vec![count.to_string()], caveat: None, remembered };
+            let said = Testimony {
+                log,
+                first,
+                last,
+                sums: vec![count.to_string()],
+                hashes: Vec::new(),
+                caveat: None,
+                remembered,
+            };
             claim.weigh(vec![Ok(said)]).unwrap().verdict
         };
         assert_eq!(verdict("customer", 0, Some(false)), Verdict::Match);

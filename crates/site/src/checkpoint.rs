@@ -110,7 +110,10 @@ impl Checkpoint {
             Checksummed { out, crc: crc32fast::Hasher::new(), error: None },
         );
         out.write_all(MAGIC)?;
-        let encoded = postcard::to_io(&(totals, &body), &mut out).map(drop);
+        let mut encoded = postcard::to_io(&(totals, &body), &mut out).map(drop);
+        if !body.window.distinct.is_empty() {
+            encoded = encoded.and_then(|()| postcard::to_io(&body.window.distinct, &mut out).map(drop));
+        }
         // Postcard does not pass on why a write failed.
         encoded.map_err(|error| out.get_mut().error.take().unwrap_or_else(|| io::Error::other(error)))?;
         let Checksummed { mut out, crc, .. } = out.into_inner()?;
@@ -143,8 +146,13 @@ impl Checkpoint {
         known: &Arc<RuleSet>,
         migrate: impl FnOnce(Saved) -> Option<SavedWindow>,
     ) -> anyhow::Result<Self> {
-        let Body { log, segments, keys, window } = postcard::from_bytes(body).context("it is malformed")?;
-        let window = migrate(window).and_then(|window| Window::restore(window, known, log));
+        let (Body { log, segments, keys, window }, rest) =
+            postcard::take_from_bytes(body).context("it is malformed")?;
+        let mut window = migrate(window);
+        if let Some(window) = window.as_mut().filter(|_| !rest.is_empty()) {
+            window.distinct = postcard::from_bytes(rest).context("it is malformed")?;
+        }
+        let window = window.and_then(|window| Window::restore(window, known, log));
         let window = window.context("this release keeps other sums for its rules")?;
         Ok(Self { window, keys, segments })
     }

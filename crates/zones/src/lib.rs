@@ -124,7 +124,7 @@ pub struct Condition {
     pub statistic: Statistic,
     /// Where it fires.
     pub limit: Limit,
-    /// With fewer records the value is undefined. Only [`Statistic::Totals`] has a value with none.
+    /// With fewer records the value is undefined. Only totals and distinct counts have a value with none.
     pub min_records: u64,
 }
 
@@ -215,6 +215,12 @@ impl Condition {
     /// For the other side its margin at the reference is negative, and turns positive only once the value has crossed.
     pub fn zone_for(&self, reference: &[i128], side: Side) -> Option<Zone> {
         derive::zone_for(self, reference, side, smooth::curvature)
+    }
+
+    /// For a distinct count that fires `above`, the same limit on the total of the sites' own counts.
+    fn upper_bound(&self) -> Option<Self> {
+        matches!((&self.statistic, self.limit), (Statistic::Distinct, Limit::Above(_)))
+            .then(|| Self { statistic: self.statistic.additive(), ..*self })
     }
 
     fn least_records(&self) -> u64 {

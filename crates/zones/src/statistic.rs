@@ -85,13 +85,18 @@ pub enum Statistic {
         /// The counts that it divides by, by index. While one is 0, there are too few records.
         divisors: Vec<usize>,
     },
+    /// How many different values a field has. The sums are `[n, that count]`.
+    ///
+    /// Two sites may have the same value, so their counts add up to no more than a bound on the fleet's. Its zones are
+    /// those of that bound, and none proves that it is across.
+    Distinct,
 }
 
 impl Statistic {
     /// How many sums it reads.
     pub fn dims(&self) -> usize {
         match self {
-            Self::Mean { .. } => 2,
+            Self::Mean { .. } | Self::Distinct => 2,
             Self::Ratio { .. } | Self::Variance { .. } | Self::StdDev { .. } => 3,
             Self::Covariance { .. } | Self::Cosine => 4,
             Self::Slope { .. } => 5,
@@ -107,7 +112,17 @@ impl Statistic {
     /// Whether it is a function of means: it has no value without records, and the same value if every
     /// record comes twice. A zone's margins are then in proportion to the count, and otherwise they are not.
     pub fn is_per_record(&self) -> bool {
-        !matches!(self, Self::Totals { .. })
+        !matches!(self, Self::Totals { .. } | Self::Distinct)
+    }
+
+    /// Itself, or for a distinct count the total of several such counts.
+    pub fn additive(&self) -> Self {
+        match self {
+            Self::Distinct => {
+                Self::Totals { decimals: vec![0; 2], formula: Expr::Total(1), divisors: Vec::new() }
+            }
+            other => other.clone(),
+        }
     }
 
     /// How many of the leading sums add up to the number of records.

@@ -6,11 +6,26 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use safezone_protocol::TICK_MS;
+use safezone_rules::distinct::COUNT_SUM;
 use safezone_rules::{Rule, Window};
 use safezone_zones::{Finding, Undefined};
 
-/// What the records of each tick add to the sums of a rule, or of one of its groups.
-pub(super) type Inputs = BTreeMap<u64, Vec<i128>>;
+/// The records of a rule, or of one of its groups.
+#[derive(Default)]
+pub(super) struct Inputs {
+    /// What those of each tick add to its sums.
+    pub sums: BTreeMap<u64, Vec<i128>>,
+    /// What each input adds to its distinct count.
+    pub values: Vec<Values>,
+}
+
+/// The first so many values of a series, which come at each of some ticks.
+pub(super) struct Values {
+    /// That of the record's own value, which names the series.
+    pub hash: u64,
+    pub count: u32,
+    pub ticks: Vec<u64>,
+}
 
 /// An alert at one tick.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,17 +50,18 @@ pub(super) struct History<'a> {
     /// With its key's own limit.
     rule: Cow<'a, Rule>,
     /// For each tick with input, the sums of all inputs up to and including it.
-    totals: Inputs,
+    totals: BTreeMap<u64, Vec<i128>>,
+    values: Vec<Values>,
 }
 
 impl<'a> History<'a> {
-    pub fn new(rule: Cow<'a, Rule>, mut inputs: Inputs) -> Self {
+    pub fn new(rule: Cow<'a, Rule>, Inputs { sums: mut inputs, values }: Inputs) -> Self {
         let mut total = vec![0; rule.condition.dims()];
         for sums in inputs.values_mut() {
             total.iter_mut().zip(&*sums).for_each(|(total, sum)| *total += sum);
             sums.clone_from(&total);
         }
-        Self { rule, totals: inputs }
+        Self { rule, totals: inputs, values }
     }
 
     /// As in a fleet, a status goes by the records that count. Only a page waits for those that a rule cannot see.
@@ -105,6 +121,20 @@ impl<'a> History<'a> {
             let ticks = window.ticks_at(tick);
             before(ticks.end) - before(ticks.start)
         };
-        self.rule.windows.iter().enumerate().map(sum).collect()
+        let mut sums = Vec::from_iter(self.rule.windows.iter().enumerate().map(sum));
+        if self.rule.is_distinct() {
+            sums[COUNT_SUM] = self.count_at(tick);
+        }
+        sums
+    }
+
+    fn count_at(&self, tick: u64) -> i128 {
+        let (window, mut longest) = (self.rule.span_at(tick), BTreeMap::<u64, u32>::new());
+        for Values { hash, count, ticks } in &self.values {
+            if ticks.get(ticks.partition_point(|it| *it < window.start)).is_some_and(|it| *it < window.end) {
+                longest.entry(*hash).and_modify(|most| *most = *count.max(most)).or_insert(*count);
+            }
+        }
+        longest.into_values().map(i128::from).sum()
     }
 }

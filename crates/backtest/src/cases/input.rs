@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::{bail, ensure};
 use safezone_ingest::{Decoder, Encoding, Format};
+use safezone_rules::distinct::Sightings;
+use safezone_rules::sums::Split;
 use safezone_rules::{Batch, GroupBy, GroupKey, Rule, RuleSet};
 use safezone_site::window::Pane;
 use serde::Deserialize;
 
-use super::history::Inputs;
+use super::history::{Inputs, Values};
 use super::tick;
 
 /// Keeps a slip such as `every = "100ms", until = "30d"` from filling the memory.
@@ -25,6 +27,8 @@ pub(super) struct Input {
     every: Option<String>,
     until: Option<String>,
     times: Option<u32>,
+    /// A distinct count of this field takes each copy to have another value.
+    varying: Option<String>,
     /// The labels of the site that takes it. Inputs with the same labels are at the same site.
     #[serde(default)]
     site: BTreeMap<String, String>,
@@ -37,6 +41,8 @@ pub(super) struct Arrivals<'a> {
     ticks: Vec<u64>,
     batch: Batch,
     pane: Vec<i128>,
+    /// The index of the field that is `varying`, in each of its forms.
+    varying: Vec<usize>,
     /// Which fields the records of one arrival lack.
     pub fields: Pane,
 }
@@ -61,7 +67,12 @@ impl Input {
         let mut pane = vec![0; rules.pane_keys().len()];
         rules.accumulate(&decoded.batch, &mut pane);
         let fields = Pane::of(rules, &decoded.batch).fields_of_copies(self.times.unwrap_or(1));
-        Ok(Arrivals { input: self, ticks: self.ticks()?, batch: decoded.batch, pane, fields })
+        let is_varying = |index: &usize| Some(&rules.fields()[*index].name) == self.varying.as_ref();
+        let varying = Vec::from_iter((0..rules.fields().len()).filter(is_varying));
+        if let Some(name) = self.varying.as_ref().filter(|_| varying.is_empty()) {
+            bail!("`varying` names {name:?}, which is not a field");
+        }
+        Ok(Arrivals { input: self, ticks: self.ticks()?, batch: decoded.batch, pane, varying, fields })
     }
 
     fn ticks(&self) -> anyhow::Result<Vec<u64>> {
@@ -84,10 +95,14 @@ impl Input {
 }
 
 /// The inputs of each of a rule's groups, or of the rule itself if it has no `by`.
-pub(super) fn by_group(rule: &Rule, all: &[Arrivals]) -> anyhow::Result<BTreeMap<GroupValues, Inputs>> {
+pub(super) fn by_group(
+    rules: &RuleSet,
+    rule: &Rule,
+    all: &[Arrivals],
+) -> anyhow::Result<BTreeMap<GroupValues, Inputs>> {
     let mut groups: BTreeMap<GroupValues, Inputs> = BTreeMap::new();
     if !rule.is_grouped() {
-        groups.insert(Vec::new(), Inputs::new());
+        groups.insert(Vec::new(), Inputs::default());
     }
     for arrivals in
         all.iter().filter(|one| rule.sites.as_ref().is_none_or(|sites| sites.matches(&one.input.site)))
@@ -102,9 +117,10 @@ pub(super) fn by_group(rule: &Rule, all: &[Arrivals]) -> anyhow::Result<BTreeMap
         let inputs = groups.entry(group).or_default();
         let times = i128::from(arrivals.input.times.unwrap_or(1));
         for &tick in arrivals.ticks() {
-            let totals = inputs.entry(tick).or_insert_with(|| vec![0; sums.len()]);
+            let totals = inputs.sums.entry(tick).or_insert_with(|| vec![0; sums.len()]);
             totals.iter_mut().zip(&sums).for_each(|(total, sum)| *total += times * sum);
         }
+        inputs.values.extend(arrivals.values(rules, rule));
     }
     let within_bound = !rule.is_keyed() || groups.len() <= rule.key_limits.max_groups;
     ensure!(within_bound, "`{}` has more groups here than its `max_groups`", rule.name);
@@ -140,6 +156,14 @@ impl Arrivals<'_> {
         let mut found = None;
         rule.accumulate_groups(&self.batch, |key, sums| found = Some((key.to_key(), sums.to_vec())));
         found.filter(|(_, sums)| counts(sums))
+    }
+
+    /// What it adds to a distinct rule's count.
+    fn values(&self, rules: &RuleSet, rule: &Rule) -> Option<Values> {
+        let is_varying = self.varying.contains(&rule.distinct()?.field);
+        let &(_, hash) = Sightings::of(&Split::new(rules, rule, &[], &[]), &self.batch).hashes().first()?;
+        let count = if is_varying { self.input.times.unwrap_or(1) } else { 1 };
+        Some(Values { hash, count, ticks: self.ticks().into() })
     }
 
     /// `None` if the site lacks a label that the rule is grouped by.

@@ -101,7 +101,7 @@ impl Case {
         for expectation in &self.expect {
             let rule = rules.rules().iter().find(|rule| rule.name == expectation.rule);
             let rule = rule.with_context(|| format!("there is no rule `{}`", expectation.rule))?;
-            let groups = input::by_group(rule, &arrivals)?.into_iter();
+            let groups = input::by_group(rules, rule, &arrivals)?.into_iter();
             let limits = Limits::new(Arc::new(rule.clone()), tables);
             let history = |(group, inputs): (Vec<String>, _)| {
                 let fields = group.iter().zip(&rule.by).filter(|(_, entry)| entry.field().is_some());

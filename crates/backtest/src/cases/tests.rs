@@ -15,6 +15,7 @@ rule = [
     { name = "sticky", value = "mean(x)", above = 50, recover_at = 20, by = ["customer"] },
     { name = "each-site", value = "mean(x)", above = 10, by = ["site.name"] },
     { name = "eu-outage", value = "count()", below = 1, sites = "region == 'eu'" },
+    { name = "crawl", value = "distinct(path)", above = 100, by = ["customer"] },
     { name = "regions", value = "sum(x)", above = 10, by = ["site.region"] },
     { name = "regional", value = "sum(x)", above = 10, by = ["site.region", "customer"] },
 ]"#;
@@ -190,4 +191,17 @@ fn lines_count_once_whatever_their_weights() {
         "{ record = { customer = 'a', x = 1, w = 0 } }, { record = { customer = 'a', x = 1, w = 9 } }";
     let expect = "{ rule = 'named', group.customer = 'a', status = 'FIRING', value = 2 }";
     assert_eq!(failures(input, expect).unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_distinct_count_has_each_value_once_and_copies_differ_only_if_they_are_varying() {
+    let input = "{ times = 500, record = { customer = 'a', path = '/' } },
+        { at = '1s', times = 60, varying = 'path', site.name = 'x', record = { customer = 'a', path = '/old' } },
+        { at = '2s', times = 99, varying = 'path', site.name = 'y', record = { customer = 'a', path = '/old' } },
+        { at = '3s', record = { customer = 'a', path = '/new' } }";
+    let expect = "{ at = '2s', rule = 'crawl', group.customer = 'a', status = 'SAFE', value = 100 },
+        { at = '3s', rule = 'crawl', group.customer = 'a', status = 'FIRING', value = 101 },
+        { at = '12s', rule = 'crawl', group.customer = 'a', status = 'SAFE', value = 1 }";
+    assert_eq!(failures(input, expect).unwrap(), [""; 0]);
+    assert!(failures("{ varying = 'pth', record.x = 1 }", expect).is_err());
 }

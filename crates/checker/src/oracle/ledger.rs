@@ -86,6 +86,12 @@ impl Ledger {
             .try_into()
     }
 
+    /// For a replay, which has only sums. No [`Oracle`](super::Oracle) then stands for a distinct rule.
+    pub fn of_sums(source: &str) -> anyhow::Result<Self> {
+        let entries = Entries { sources: vec![source.into()], ..Entries::default() };
+        Ok(Self { summarizer: Summarizer::with(&[source], false)?, entries })
+    }
+
     /// Before anything is added: keeps the sums of other sites only as a total, which takes far less room. A cut that
     /// leaves out one of those others cannot be judged, so name every site that is to fail.
     pub fn keep_sums_only_of(&mut self, sites: Vec<usize>) {

@@ -4,6 +4,7 @@
 //! compiled description of a rule, so a mistake in the arithmetic would have to be made twice to pass.
 
 mod backdated;
+pub mod distinct;
 mod formula;
 mod history;
 mod keys;

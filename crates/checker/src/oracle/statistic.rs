@@ -14,7 +14,7 @@ pub fn records(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option
             | Statistic::Quantile { .. }
     );
     let n: i128 = if is_histogram { sums.iter().sum() } else { sums[0] };
-    let needs_a_record = !matches!(statistic, Statistic::Totals { .. });
+    let needs_a_record = !matches!(statistic, Statistic::Totals { .. } | Statistic::Distinct);
     (n >= min_records.max(needs_a_record.into()).into()).then_some(n)
 }
 
@@ -41,6 +41,7 @@ pub fn value(statistic: &Statistic, sums: &[i128], min_records: u64) -> Option<f
             let total: f64 = mix.iter().sum();
             parts().zip(mix).filter(|(p, _)| *p > 0.0).map(|(p, q)| p * (p * total / q).log2()).sum()
         }
+        Statistic::Distinct => super::distinct::count(sums) as f64,
         Statistic::Quantile { fraction, bounds } => quantile(fraction * n as f64, bounds, sums),
         Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. } => {
             super::formula::value(formula, &operands(statistic, decimals, sums))?

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use safezone_rules::sums::{Arithmetic, Node, Pattern, Tally};
 use safezone_rules::{Batch, Decimal, FieldKind, GroupBy, Rule, RuleSet};
 
-use super::Key;
+use super::{Key, distinct};
 
 /// How many records are evaluated together. Their values then fit in the processor's cache.
 const SLICE: usize = 128;
@@ -24,7 +24,8 @@ thread_local! {
 /// Most edits of a configuration leave most of its sums as they were. What an earlier configuration has is not repeated.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Summary {
-    /// Its pane under each configuration, end to end, and then for each keyed rule the records that lack only a key.
+    /// Its pane under each configuration, end to end, then for each keyed rule the records that lack only a key, and then
+    /// the sums of each distinct rule that has no keys.
     pub panes: Vec<i128>,
     /// For each keyed rule of each configuration, the sums of each key.
     pub groups: Vec<Vec<(Key, Vec<i128>)>>,
@@ -38,11 +39,19 @@ pub struct Summarizer {
     panes: Vec<Arc<RuleSet>>,
     /// The keyed rules whose groups it has.
     keyed: Vec<KeyedRule>,
+    /// The distinct rules that have no keys. Each is added up as if it had one.
+    plain_distinct: Vec<KeyedRule>,
+    /// For each rule of each configuration, what stands for it if it is a distinct one.
+    twins: Vec<Vec<Option<Rule>>>,
 }
 
 impl Summarizer {
     /// For these configurations, which must all declare the same fields.
     pub fn new(sources: &[&str]) -> anyhow::Result<Self> {
+        Self::with(sources, true)
+    }
+
+    pub(super) fn with(sources: &[&str], has_values: bool) -> anyhow::Result<Self> {
         let configs = sources.iter().map(|source| Ok(Arc::new(RuleSet::parse(source)?)));
         let configs: Vec<Arc<RuleSet>> = configs.collect::<anyhow::Result<_>>()?;
         anyhow::ensure!(
@@ -58,7 +67,24 @@ impl Summarizer {
             let new = config.rules().iter().enumerate().filter(|(_, rule)| is_new(rule));
             keyed.extend(new.map(|(index, _)| KeyedRule::new(config, index)).collect::<Vec<_>>());
         }
-        Ok(Self { configs, panes, keyed })
+        let (mut plain_distinct, mut twins) = (Vec::<KeyedRule>::new(), Vec::new());
+        for config in configs.iter().filter(|_| has_values) {
+            twins.push(
+                config
+                    .rules()
+                    .iter()
+                    .map(|rule| distinct::twin_of(config, rule))
+                    .collect::<Result<_, _>>()?,
+            );
+            for (index, rule) in
+                config.rules().iter().enumerate().filter(|(_, it)| it.is_distinct() && !it.is_keyed())
+            {
+                if plain_distinct.iter().all(|earlier| !earlier.serves(rule)) {
+                    plain_distinct.push(KeyedRule::new(config, index));
+                }
+            }
+        }
+        Ok(Self { configs, panes, keyed, plain_distinct, twins })
     }
 
     /// Adds a batch up.
@@ -73,7 +99,26 @@ impl Summarizer {
         for (rule, keyless) in self.keyed.iter().zip(&mut summary.panes[start..]) {
             summary.groups.push(rule.groups_of(batch, keyless));
         }
+        for rule in &self.plain_distinct {
+            let sums = rule.groups_of(batch, &mut 0).pop().map(|(_, sums)| sums);
+            summary.panes.extend(sums.unwrap_or_else(|| vec![0; rule.dims()]));
+        }
         summary
+    }
+
+    /// A rule of a configuration, with a window for each of the sums that it has here. `None` if it lacks those.
+    pub(super) fn rule(&self, config: usize, index: usize) -> Option<&Rule> {
+        let rule = &self.configs[config].rules()[index];
+        if rule.is_distinct() { self.twins.get(config)?[index].as_ref() } else { Some(rule) }
+    }
+
+    /// Where the panes have the sums of a rule of a configuration, which is not keyed.
+    pub(super) fn pane_indexes(&self, config: usize, rule: &Rule) -> Vec<usize> {
+        let Some(nth) = self.plain_distinct.iter().position(|it| it.serves(rule)) else {
+            return rule.pane_indexes.iter().map(|index| self.start_of(config) + index).collect();
+        };
+        let dims = self.plain_distinct[nth].dims();
+        (self.keyless_index(self.keyed.len()) + nth * dims..).take(dims).collect()
     }
 
     /// Which of a summary's groups are those of a rule. `None` if it is not keyed.
@@ -88,7 +133,7 @@ impl Summarizer {
     }
 
     /// Where a configuration's pane begins.
-    pub(super) fn start_of(&self, config: usize) -> usize {
+    fn start_of(&self, config: usize) -> usize {
         let before =
             self.panes.iter().take_while(|it| it.definitions() != self.configs[config].definitions());
         before.map(|config| config.pane_keys().len()).sum()
@@ -157,19 +202,30 @@ impl KeyedRule {
 
     /// Whether another rule has the same groups and sums.
     fn serves(&self, other: &Rule) -> bool {
-        self.rule().by == other.by && self.rule().definition() == other.definition()
+        let counted = |rule: &Rule| rule.distinct().map(|it| it.field);
+        self.rule().by == other.by
+            && self.rule().definition() == other.definition()
+            && counted(self.rule()) == counted(other)
+    }
+
+    fn dims(&self) -> usize {
+        if self.rule().is_distinct() {
+            distinct::FIRST_VALUE + distinct::VALUES
+        } else {
+            self.rule().windows.len()
+        }
     }
 
     /// A batch's sums for each key. Adds to `keyless` the records that would count if they had a key.
     fn groups_of(&self, batch: &Batch, keyless: &mut i128) -> Vec<(Key, Vec<i128>)> {
         let batch = &*with_defaults(&self.config, batch);
-        let ((_, tallies), dims) = (self.rule().definition(), self.rule().windows.len());
+        let ((_, tallies), dims) = (self.rule().definition(), self.dims());
         // Each key has a row of sums, and each record that counts is told where the row of its key begins.
         let (mut starts, mut sums, mut key) = (BTreeMap::<Vec<i64>, usize>::new(), Vec::new(), Vec::new());
         for_each_slice(&self.nodes, batch, |records, values| {
             let counts = |place: usize| tallies.iter().any(|tally| values.tests(*tally)[place] == 1);
             let mut rows = Vec::new();
-            for (place, record) in records.enumerate().filter(|(place, _)| counts(*place)) {
+            for (place, record) in records.clone().enumerate().filter(|(place, _)| counts(*place)) {
                 key.clear();
                 key.extend(self.fields.iter().map(|field| batch.columns[*field][record]));
                 if key.contains(&Batch::ABSENT) {
@@ -181,6 +237,17 @@ impl KeyedRule {
                 rows.push((place, start.unwrap_or_else(|| *starts.entry(key.clone()).or_insert(next))));
             }
             sums.resize(starts.len() * dims, 0);
+            if let Some(counted) = self.rule().distinct() {
+                let own = |(place, start): &(usize, usize)| {
+                    (*place, start + distinct::place_of(batch.columns[counted.field][records.start + place]))
+                };
+                return count(
+                    tallies[0],
+                    values,
+                    &mut sums,
+                    rows.iter().copied().chain(rows.iter().map(own)),
+                );
+            }
             let mut first = 0;
             for tally in tallies {
                 count(*tally, values, &mut sums, rows.iter().map(|(place, start)| (*place, start + first)));

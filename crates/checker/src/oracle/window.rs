@@ -77,11 +77,11 @@ impl Table {
 impl<'a> Oracle<'a> {
     /// One for each rule of a configuration.
     pub fn of_config(ledger: &'a Ledger, config: usize) -> impl Iterator<Item = Self> {
-        let (rules, start) = (&ledger.summarizer().configs[config], ledger.summarizer().start_of(config));
-        rules.rules().iter().map(move |rule| {
-            let place = match ledger.summarizer().series_of(rule) {
+        let (summarizer, rules) = (ledger.summarizer(), &ledger.summarizer().configs[config]);
+        (0..rules.rules().len()).filter_map(move |index| summarizer.rule(config, index)).map(move |rule| {
+            let place = match summarizer.series_of(rule) {
                 Some(series) => Place::Keyed(series),
-                None => Place::Pane(rule.pane_indexes.iter().map(|index| start + index).collect()),
+                None => Place::Pane(summarizer.pane_indexes(config, rule)),
             };
             let (lease_ms, entries) = (rules.lease_ms(), &ledger.entries);
             let own_rules = own_rules(rule, lease_ms, &entries.numbering.keys, &entries.row_edits);

@@ -78,7 +78,8 @@ async fn explain(
         value: value(&row.sums),
         value_without: value(&Vec::from_iter(
             outcome.total.iter().zip(&row.sums).map(|(all, own)| all.saturating_sub(*own)),
-        )),
+        ))
+        .filter(|_| !subject.rule.is_distinct()),
         pushes_across: row.rank > 0.0,
     };
     Ok(Explanation {
@@ -86,7 +87,7 @@ async fn explain(
         group: group.0.iter().cloned().collect(),
         by: subject.names(),
         records: found.records(&outcome.total),
-        value: value(&outcome.total),
+        value: found.value(),
         rows: outcome.rows.iter().map(row).collect(),
         proved: outcome.is_proved,
         proved_rows: outcome.proved_rows,

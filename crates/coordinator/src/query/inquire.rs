@@ -6,20 +6,23 @@ use std::time::Duration;
 use safezone_protocol::lookup::Route;
 use safezone_protocol::timing::{BEAT_STEP_TICKS, MAX_PRESENT_LEAD_MS};
 use safezone_protocol::{Now, SiteId, SiteView, Tick};
-use safezone_query::{Answer, Inquiry, Question, Scope, UNREADABLE};
+use safezone_query::{Answer, Inquiry, Question, Scope, UNREADABLE, Unions};
 use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 use super::rounds::{Deposed, Rounds};
-use super::{Findings, Subject};
+use super::{Findings, Subject, unions};
 use crate::driver::Handle;
 
 /// How long it waits for the sites' scans, and for each other round.
 const SCAN_PATIENCE: Duration = Duration::from_secs(10);
-const ROUND_PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const ROUND_PATIENCE: Duration = Duration::from_secs(3);
 
 /// No round begins later than this.
 const LAST_ROUND: Duration = Duration::from_secs(14);
+
+/// A site has the hashes of a running rule for 10 s after their tick.
+const LAST_ROUND_FOR_SETS: Duration = Duration::from_secs(8);
 
 /// Every site keeps the records of this many ticks, and can read them in time.
 const SURE_TICKS: u64 = 6000;
@@ -46,7 +49,9 @@ pub async fn inquire(
     let since = since(rounds, subject, &sites, tick, &mut missing).await?;
     let scope = Scope { since: since.unwrap_or_default().0, tick: tick.0, ..subject.scope.clone() };
     let condition = subject.condition_over(&scope);
-    let mut inquiry = Inquiry::new(subject.goal, condition.clone(), &classes, subject.budget(sites.len()));
+    let is_distinct = subject.rule.is_distinct();
+    let goal = if is_distinct { Unions::inquiry_goal(subject.goal) } else { subject.goal };
+    let mut inquiry = Inquiry::new(goal, condition.clone(), &classes, subject.budget(sites.len()));
     (0..sites.len())
         .filter(|index| missing.contains_key(&sites[*index].site))
         .for_each(|it| inquiry.give_up(it));
@@ -94,11 +99,19 @@ pub async fn inquire(
             rounds.keep_pace().await;
         }
     }
+    let outcome = match first_round.filter(|_| is_distinct) {
+        Some(first) => {
+            let last_round =
+                if scope.running.is_some() { due + LAST_ROUND_FOR_SETS } else { began + LAST_ROUND };
+            unions::count(rounds, subject, (&sites, &mut missing), (&mut inquiry, first), last_round).await?
+        }
+        None => block_in_place(|| inquiry.outcome()),
+    };
     let summary =
         |(index, view): (usize, &&SiteView)| Some(((*view).clone(), inquiry.summary(index)?.clone()));
     let answered = Vec::from_iter(sites.iter().enumerate().filter_map(summary));
     let covers = subject.covers(now, (since, tick), &answered, missing);
-    Ok(Some(Findings { covers, outcome: block_in_place(|| inquiry.outcome()), condition, answered }))
+    Ok(Some(Findings { covers, outcome, condition, answered }))
 }
 
 /// A site has a running rule's sums only as it seals a tick, so that must be to come. It has keys only at some ticks.
@@ -134,14 +147,14 @@ async fn since(
     Ok(Some(latest.min(tick + 1 - SURE_TICKS)).filter(|since| since.0 > subject.rule.span_at(tick.0).start))
 }
 
-fn why_missing(answer: Answer) -> String {
+pub(super) fn why_missing(answer: Answer) -> String {
     match answer {
         Answer::Refused(why) if why == UNREADABLE => {
             "it runs another release than the leader, and cannot answer until both are upgraded".into()
         }
         Answer::Refused(why) => why,
         Answer::Working => "it could not make its rows in time".into(),
-        Answer::Reach(_) | Answer::NeedsLog | Answer::Begun(..) | Answer::More(_) => {
+        Answer::Reach(_) | Answer::NeedsLog | Answer::Begun(..) | Answer::More(_) | Answer::Hashes(_) => {
             "it answered another question".into()
         }
     }

@@ -10,6 +10,7 @@ pub mod preview;
 mod rounds;
 pub mod rows;
 mod subject;
+mod unions;
 mod words;
 
 use std::sync::Arc;

@@ -70,7 +70,7 @@ impl Trial {
             proved: found.outcome.is_proved,
             worst: across.iter().take(WORST).map(worst).collect(),
             records: found.records(&found.outcome.total),
-            value: found.condition.judge(&found.outcome.total).value(),
+            value: found.value(),
             warnings: self.warnings.iter().cloned().chain(self.doubts(&found, &cost)).collect(),
             cost,
             covers: found.covers.clone(),

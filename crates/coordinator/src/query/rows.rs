@@ -42,9 +42,8 @@ pub(super) fn compile(
         ));
     }
     let usual = Query::over(stored.rules.set.file());
-    let window = window.unwrap_or(usual.window);
-    let set =
-        Query { value, filter: r#where, sites, by, window, min_records, fields: usual.fields }.compile()?;
+    let window = window.unwrap_or(usual.window.clone());
+    let set = Query { value, filter: r#where, sites, by, window, min_records, ..usual }.compile()?;
     if set.explain()[0].passes > MAX_PASSES {
         return Err(format!(
             "this query would take over {MAX_PASSES} passes over the records; use fewer tests and terms"
@@ -77,7 +76,7 @@ pub fn answer(subject: &Subject, found: Findings) -> QueryAnswer {
     let has_values = !subject.lacks_its_past(Tick(found.covers.tick), &found.answered);
     let rows = if by.is_empty() {
         let total = of_sums(&found, &outcome.total);
-        vec![QueryRow { value: total.value.filter(|_| has_values), ..total }]
+        vec![QueryRow { value: found.value().filter(|_| has_values), ..total }]
     } else {
         outcome.rows.iter().filter(|_| has_values).map(|it| row(subject, &found, it)).collect()
     };

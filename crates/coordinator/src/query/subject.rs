@@ -67,6 +67,11 @@ impl Findings {
     pub fn records(&self, sums: &[i128]) -> u64 {
         u64::try_from(self.condition.count(sums)).unwrap_or(0)
     }
+
+    /// The value of all rows together.
+    pub fn value(&self) -> Option<f64> {
+        self.condition.judge(&self.outcome.total).value().filter(|_| self.outcome.has_total)
+    }
 }
 
 impl Subject {

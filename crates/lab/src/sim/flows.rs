@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 pub const CUSTOMER: &str = "customer";
 /// The number field that holds its HTTP status.
 pub const STATUS: &str = "status";
+/// The number field that says who made a record.
+pub const CLIENT: &str = "client";
 
 /// Declares the fields of a configuration that has customers not to be required, unless it says otherwise. Requests and
 /// the traffic lack each other's fields.
@@ -62,6 +64,9 @@ pub struct Flow {
     /// Their other fields: a number in units of its last decimal, or the place of a category's value.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub values: BTreeMap<String, i64>,
+    /// Each record is from any one of these.
+    #[serde(default, skip_serializing_if = "Range::is_empty")]
+    pub clients: Range<i64>,
 }
 
 impl Flow {
@@ -87,6 +92,8 @@ struct Request {
     records: usize,
     status: i64,
     values: BTreeMap<String, i64>,
+    /// One for each record, or none.
+    clients: Vec<i64>,
 }
 
 /// The requests of some flows, by tick and site. Ticks count from the start of the run.
@@ -113,6 +120,7 @@ impl Requests {
         let mut at_ms = flow.when_ms.start + if flow.is_random { gap_ms(rng) } else { 0 };
         // The gaps are drawn apart from the sites, so that they stay the same in a smaller fleet.
         let mut site_rng = SmallRng::from_rng(rng);
+        let mut client_rng = SmallRng::from_rng(&mut site_rng.clone());
         while at_ms < flow.when_ms.end
             && let Some(&site) = flow.sites.choose(&mut site_rng)
         {
@@ -121,6 +129,10 @@ impl Requests {
                 records: flow.records as usize,
                 status: flow.status,
                 values: flow.values.clone(),
+                clients: (0..flow.records)
+                    .take_while(|_| !flow.clients.is_empty())
+                    .map(|_| client_rng.random_range(flow.clients.clone()))
+                    .collect(),
             };
             self.0.entry((at_ms.div_euclid(TICK_MS.cast_signed()), site)).or_default().push(request);
             at_ms += gap_ms(rng).max(1);
@@ -160,6 +172,10 @@ impl Requests {
             };
             let mut dictionary = Dictionary::default();
             for request in requests {
+                if field.name == CLIENT && !request.clients.is_empty() {
+                    column.extend(&request.clients);
+                    continue;
+                }
                 let value = match field.name.as_str() {
                     CUSTOMER if request.customer.is_empty() => Batch::ABSENT,
                     CUSTOMER => dictionary.push(&request.customer),

@@ -20,7 +20,7 @@ use safezone_simnet::{Link, Network, Node, Segment, Socket};
 use safezone_site::RECORD_TICKS;
 use safezone_site::sequencer::{Horizon, Sequencer, Synced, Unsynced};
 use safezone_site::sources::Claim;
-use safezone_site::window::{Fill, Pane, Stamp, Window};
+use safezone_site::window::{Fill, Pane, SavedWindow, Stamp, Window};
 
 pub use self::copying::Parcel;
 pub use self::pair::{KEEPALIVE_MS, Pair};
@@ -709,9 +709,12 @@ impl Log {
     /// As the daemon does: reads the checkpoint's bytes, and then the later batches with the edits between them.
     fn replay_from_checkpoint(&self) -> Option<Sequencer> {
         let saved = self.checkpoint.as_ref().filter(|window| window.log() == self.id)?;
-        let bytes = postcard::to_allocvec(&saved.save()).expect("a vector has room");
-        let window =
-            Window::restore(postcard::from_bytes(&bytes).expect("it was just written"), &self.rules, self.id);
+        let parts = saved.save();
+        let bytes = postcard::to_allocvec(&(&parts, &parts.distinct)).expect("a vector has room");
+        let (mut parts, distinct): (SavedWindow, _) =
+            postcard::from_bytes(&bytes).expect("it was just written");
+        parts.distinct = distinct;
+        let window = Window::restore(parts, &self.rules, self.id);
         let mut sequencer = Sequencer::new(window.expect("a site can read its own checkpoint"));
         let follow = |sequencer: &mut Sequencer, rules: &Arc<RuleSet>, from: Tick| {
             let at = |tick: Tick| Now { unix_ms: tick.end_ms() - 1, steady_ms: 0 };

@@ -72,6 +72,26 @@ impl GroupSums {
         }
     }
 
+    /// The same table, with another of its sums.
+    pub fn with_column(mut self, place: usize, column: PagedIntegers) -> Self {
+        self.columns[place] = column.into();
+        self
+    }
+
+    /// The same table without the groups in these slots, which it then has had no room for.
+    pub fn without(mut self, slots: &[usize]) -> Self {
+        let hashes = slots.iter().filter_map(|slot| Some(KeySet::hash(self.key(*slot)?.as_bytes())));
+        let keys = if slots.len() > KeySet::MAX_KEYS { KeySet::ALL } else { KeySet::of(hashes) };
+        self.turned_away = KeySet::union([&self.turned_away, &keys]).as_list();
+        slots.iter().for_each(|slot| Arc::make_mut(&mut self.present).remove(*slot));
+        Self { reserve: Default::default(), ..self }
+    }
+
+    /// The slots whose keys another table does not have there.
+    pub fn new_since(&self, earlier: &Self) -> Vec<usize> {
+        self.present.difference(&self.kept_since(earlier)).collect()
+    }
+
     /// The same table, which knows the keys that it has had no room for.
     pub fn with_turned_away(self, turned_away: KeySet) -> Self {
         Self { turned_away, ..self }

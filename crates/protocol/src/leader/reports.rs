@@ -31,7 +31,9 @@ impl Leader {
             self.heed_lone_witness(now);
         }
         // A keyed rule has a budget of its own.
-        let is_only_keyed = report.samples.is_empty() && !report.ledgers.is_empty();
+        let is_only_keyed =
+            report.samples.is_empty() && !(report.ledgers.is_empty() && report.hashes.is_empty());
+        self.take_hashes(now, site, &mut report);
         self.take_streams(now, site, &mut report);
         if (accepted.samples || accepted.floors != Floors::Ignore)
             && !(is_only_keyed && accepted.floors == Floors::Add)

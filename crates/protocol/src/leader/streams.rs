@@ -89,6 +89,7 @@ impl Leader {
 
     /// Shares out the line, and drafts the orders that ask for something. Gives the sites that need an order which does not.
     pub(super) fn post_streams(&mut self, now: Now) -> BTreeSet<SiteId> {
+        let hashes = self.hash_backlogs(now);
         let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
         let mut monitors =
             Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
@@ -100,14 +101,19 @@ impl Leader {
             backlogs.extend(monitor.backlogs().into_iter().filter(|it| self.sites.is_attending(it.site)));
             owners.resize(backlogs.len(), nth);
         }
-        let grants = self.line.share(now, &backlogs, self.fleet.sites.len());
+        backlogs.extend(&hashes.0);
+        let mut grants = self.line.share(now, &backlogs, self.fleet.sites.len());
+        let hash_grants = grants.split_off(owners.len());
         for ((backlog, owner), bytes) in
             backlogs.iter().zip(owners).zip(grants).filter(|(_, bytes)| *bytes > 0)
         {
             monitors[owner].widen(now, backlog.site, bytes);
         }
         let mut upkeep = BTreeSet::new();
-        for (site, posting) in monitors.into_iter().flat_map(|monitor| monitor.take_postings()) {
+        let postings = Vec::from_iter(monitors.into_iter().map(|monitor| monitor.take_postings()));
+        for (site, posting) in
+            postings.into_iter().chain(self.post_hashes(now, hashes, hash_grants)).flatten()
+        {
             match posting {
                 Posting::Upkeep => _ = upkeep.insert(site),
                 Posting::Request(Reverse(tick)) => self.orders.draft_keyed(site, Some(tick)),

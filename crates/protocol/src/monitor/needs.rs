@@ -59,6 +59,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// True if it has asked for a cut.
     pub(super) fn ask_for_needs(&mut self, now: Now, scope: &Scope) -> bool {
+        if self.holds_round() {
+            return false;
+        }
         let (covered, came_ms) =
             self.cover.as_ref().map(|cover| (cover.tick, cover.came_ms)).unwrap_or_default();
         // The policy has a moment to settle a plain rule more cheaply. Of a keyed one, it has had its turn within the round.

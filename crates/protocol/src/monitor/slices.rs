@@ -124,7 +124,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// Whether it or its prover could go on at once.
     pub fn has_work_left(&self) -> bool {
-        self.is_interrupted() || self.prover.has_work_left()
+        self.is_interrupted() || self.prover.has_work_left() || self.has_hashes_left()
     }
 
     /// Does the rest of an interrupted step, however long that takes.
@@ -140,7 +140,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         if (is_full && changes.is_overdrawn) || (changes.is_edit_near && self.prover.may_exceed_slice()) {
             return None;
         }
-        self.prover.round(now, scope, &self.keys).inspect(|_| changes.is_overdrawn |= is_full)
+        self.round_with_values(now, scope).inspect(|_| changes.is_overdrawn |= is_full)
     }
 
     /// Does as much as this step has room for. True if that is all.

@@ -74,7 +74,10 @@ impl LedgerMonitor {
     /// final only once each has spoken of its tick, or has been `heard_through` it with nothing left unread.
     pub fn final_validity(&self, heard_through: impl Fn(SiteId) -> Option<Tick>) -> Option<Validity> {
         let cover = self.cover.as_ref().filter(|cover| cover.first.is_none() && !self.is_interrupted())?;
-        let is_final = || cover.cut.is_some() || self.prover.has_read_all(cover.tick, heard_through);
+        let is_final = || {
+            cover.cut.is_some()
+                || (!self.holds_round() && self.prover.has_read_all(cover.tick, heard_through))
+        };
         self.validity.filter(|it| it.checked_through == cover.tick && is_final())
     }
 

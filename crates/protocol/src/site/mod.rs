@@ -5,6 +5,7 @@
 
 mod constraint;
 mod context;
+mod distinct;
 mod forecast;
 mod history;
 mod ledger;
@@ -21,12 +22,14 @@ use std::sync::Arc;
 
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
+use self::distinct::HashStreams;
 use self::history::History;
 use self::ledger::{Ledgers, Urgency};
 use self::links::Links;
 use self::plan::SitePlan;
 use self::sources::Sources;
 use crate::cadence::Cadence;
+use crate::message::distinct::HashReport;
 use crate::message::{
     Aim, Ask, LaterStarts, Order, Predecessor, Process, Report, RuleIndex, Sample, Standing, Start, ToSite,
 };
@@ -114,6 +117,7 @@ pub struct Site {
     sources: Sources,
     history: History,
     ledgers: Ledgers,
+    hashes: HashStreams,
     /// When to go on with the streams, if that has been put off.
     streams_due_ms: Option<u64>,
     links: Links,
@@ -171,6 +175,7 @@ impl Site {
             sources: Sources::default(),
             history: History::default(),
             ledgers: Ledgers::default(),
+            hashes: HashStreams::default(),
             streams_due_ms: None,
             links: Links::new(boot.incarnation),
             asks: BTreeMap::new(),
@@ -284,6 +289,7 @@ impl Site {
                 // A candidate's order can come late, by another link, after it has begun to lead.
                 if order.term > self.term {
                     self.ledgers.handle_candidate(from, &self.plan.rules, &order, now.tick());
+                    self.hashes.handle_order(Some(from), &self.plan.rules, &order, now.tick());
                     self.advance_streams(now);
                 }
                 self.answer(now, None);
@@ -390,6 +396,10 @@ impl Site {
             } else {
                 self.ledgers.handle_overtaken(&self.plan.rules, order);
             }
+            if order.version >= self.plan.version || !order.hashes.is_empty() {
+                self.hashes.handle_order(None, &self.plan.rules, order, now.tick());
+                self.hashes.advance(&self.plan, &self.history);
+            }
             self.advance_streams(now);
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);
@@ -398,7 +408,8 @@ impl Site {
         if is_probed {
             self.links.probed(now);
             self.report(now, Occasion::Probed, &[from]);
-        } else if order.ledgers.iter().any(|(_, it)| it.chunk.resend)
+        } else if (order.ledgers.iter().any(|(_, it)| it.chunk.resend)
+            || order.hashes.iter().any(|(_, it)| it.chunk.resend))
             && !self.links.usual_links().contains(&from)
         {
             // The usual link has lost those bytes once, and may work only toward this site. See the plan `5025246`.
@@ -482,13 +493,16 @@ impl Site {
     /// Sends what has been asked for and is sealed, together with the report that `occasion` calls for.
     fn answer(&mut self, now: Now, occasion: Option<Occasion>) {
         let Some(through) = self.history.latest().map(|sealed| sealed.tick) else { return };
+        self.hashes.advance(&self.plan, &self.history);
         let askers = self.asks.keys().take_while(|ask| ask.0 <= through).map(|ask| ask.2);
+        let askers = askers.chain(self.hashes.askers());
         let askers: BTreeSet<_> = askers.chain(self.ledgers.candidates().map(Some)).collect();
         for &candidate in askers.iter().flatten() {
             let asks = self.take_asks(through, Some(candidate));
             let samples = asks.into_iter().map(|ask| self.history.answer(ask, &self.plan.rules)).collect();
             let ledgers = self.ledgers.take_reports(Some(candidate), true);
-            let report = self.facts(samples).map(|report| Report { ledgers, ..report });
+            let hashes = self.take_hashes(Some(candidate), true);
+            let report = self.facts(samples).map(|report| Report { ledgers, hashes, ..report });
             self.outputs.extend(report.map(|report| Output::Send(candidate, report)));
         }
         if let Some(occasion) = occasion.or(askers.contains(&None).then_some(Occasion::Due)) {
@@ -524,6 +538,7 @@ impl Site {
         let samples = self.plan.take_samples(&self.history, &asks, renew_until, complete);
         let Some(mut report) = self.facts(samples) else { return };
         report.ledgers = self.ledgers.take_reports(None, complete);
+        report.hashes = self.take_hashes(None, complete);
         self.number += 1;
         self.reported_gaps.clone_from(&report.gaps);
         self.reported_uncounted.clone_from(&report.uncounted);
@@ -544,6 +559,10 @@ impl Site {
         for report in herald.iter().chain([&report]) {
             self.outputs.extend(links.iter().map(|&link| Output::Send(link, report.clone())));
         }
+    }
+
+    fn take_hashes(&mut self, asker: Option<CoordinatorId>, complete: bool) -> Vec<(RuleIndex, HashReport)> {
+        self.hashes.take_reports(asker, &self.plan.rules, (complete, self.ledgers.bounds.report_bytes))
     }
 
     /// Answers a coordinator that is not the leader, and promises it nothing.
@@ -568,6 +587,7 @@ impl Site {
             uncounted: self.history.uncounted(&self.plan.rules),
             samples,
             ledgers: Vec::new(),
+            hashes: Vec::new(),
             standing: None,
         })
     }

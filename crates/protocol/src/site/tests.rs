@@ -31,6 +31,7 @@ fn rules(rule: &str) -> Arc<RuleSet> {
 /// An order of the coordinator that stands for the term with its own number.
 pub(super) fn order(leader: u8) -> Order {
     Order {
+        hashes: Vec::new(),
         leader: CoordinatorId(leader),
         term: Term(leader.into()),
         claimed: true,
@@ -116,6 +117,7 @@ impl Rig {
                 self.tables_sealed.push(tick);
             }
             let sealed = SealedTick {
+                sets: Vec::new(),
                 uncounted: Default::default(),
                 tick,
                 rules: self.rules.clone(),

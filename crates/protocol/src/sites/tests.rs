@@ -70,6 +70,7 @@ impl Coordinator {
         self.reports += 1;
         let (number, next_due) = (self.reports, at(ms + 9000).tick());
         Report {
+            hashes: Vec::new(),
             uncounted: Default::default(),
             gaps: Vec::new(),
             process,

@@ -17,6 +17,7 @@ const MISREAD_SINCE: u8 = 21;
 const RECOVER_AT: u8 = 22;
 const TENURE: u8 = 23;
 const TAKES_PARTS: u8 = 49;
+const HASHES: u8 = 53;
 
 /// The appended fields of a message.
 pub trait Appendix {
@@ -41,6 +42,7 @@ impl Appendix for Report {
         let tenure = self.process.tenure;
         let is_new = std::mem::replace(&mut writer.memory.tenure, tenure) != tenure;
         writer.append(TENURE, &is_new.then_some(tenure));
+        writer.append(HASHES, &self.hashes);
     }
 
     fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
@@ -56,6 +58,7 @@ impl Appendix for Report {
         self.ledgers.iter_mut().for_each(|(rule, it)| it.has_recover_at = rules.binary_search(rule).is_ok());
         let tenure = reader.appended::<Option<_>>(TENURE, Reader::section)?.unwrap_or(reader.memory.tenure);
         (self.process.tenure, reader.memory.tenure) = (tenure, tenure);
+        self.hashes = reader.appended(HASHES, |it| it.section_list(Reader::section))?;
         Ok(())
     }
 }
@@ -122,6 +125,7 @@ impl Appendix for ToSite {
                 writer.append(RECOVER_AT, &BTreeMap::from_iter(numbers));
                 let ledgers = order.ledgers.iter().filter(|(_, it)| it.takes_parts);
                 writer.append(TAKES_PARTS, &Vec::from_iter(ledgers.map(|(rule, _)| *rule)));
+                writer.append(HASHES, &order.hashes);
             }
             Self::Witness(stored) => stored.put_appendix(writer),
             _ => {}
@@ -145,6 +149,7 @@ impl Appendix for ToSite {
                     .ledgers
                     .iter_mut()
                     .for_each(|(rule, it)| it.takes_parts = rules.binary_search(rule).is_ok());
+                order.hashes = reader.appended(HASHES, |it| it.section_list(Reader::section))?;
                 Ok(())
             }
             Self::Witness(stored) => stored.get_appendix(reader),

@@ -215,6 +215,7 @@ impl World {
             let rule = &rules.rules()[0];
             let has_groups = rule.is_keyed() && site.machine.wants_groups(rule, site.sealed);
             let sealed = SealedTick {
+                sets: Vec::new(),
                 tick: site.sealed,
                 sums: if rule.is_keyed() { Vec::new() } else { Rule::sums(is_across) },
                 groups: Vec::from_iter(has_groups.then(|| (0, Rule::groups(is_across, host, &self.faults)))),

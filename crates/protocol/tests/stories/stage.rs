@@ -677,6 +677,7 @@ impl Stage {
             site.handle_sealed(
                 now,
                 SealedTick {
+                    sets: Vec::new(),
                     groups,
                     tick,
                     rules,

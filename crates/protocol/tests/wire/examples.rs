@@ -42,6 +42,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
         input: InputHealth { rejected: 11, late: 22, unreadable: 33, ..InputHealth::default() },
         samples: vec![Sample { rule: 0, tick, span, sums, gaps: Default::default(), promise: None }],
         ledgers: Vec::new(),
+        hashes: Vec::new(),
         standing: Some(Standing {
             number: nth + 1,
             complete: false,
@@ -130,6 +131,7 @@ pub fn ask(nth: u64, distance: Distance) -> Order {
         directives: Vec::new(),
         asks: vec![Ask { tick: START + 15 * nth, rule: 1, aim: None }],
         ledgers: Vec::new(),
+        hashes: Vec::new(),
         probe: false,
         repair: None,
     }

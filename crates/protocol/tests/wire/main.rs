@@ -293,3 +293,20 @@ fn a_ping_carries_its_epoch() {
     let epoch = safezone_protocol::Epoch(1_800_000_000_000_007);
     send([PeerMessage::Ping(safezone_protocol::message::Ping { epoch, ..Default::default() })]);
 }
+
+#[test]
+fn hashes_follow_the_released_bytes_and_pass_a_standby() {
+    use safezone_protocol::message::distinct::{HashOrder, HashReport};
+    use safezone_protocol::message::ledger::Chunk;
+    let (mut order, mut report) = (examples::ask(0, Distance::Local), pushed(0, vec![7]));
+    let released = [send([ToSite::Order(order.clone())]), send([FromSite::Report(report.clone())])].concat();
+    let chunk = Chunk { offset: 9, bytes: vec![1, 2], backlog: 3, received: 4, resend: true };
+    order.hashes.push((1, HashOrder { stream: 5, window: 1400, chunk: chunk.clone() }));
+    report.hashes.push((1, HashReport { stream: 5, start: 2, chunk }));
+    assert!(send([ToSite::Order(order.clone())])[0].starts_with(&released[0]));
+    assert!(send([FromSite::Report(report.clone())])[0].starts_with(&released[1]));
+    send([
+        PeerMessage::Down(SiteId(0), ToSite::Order(order)),
+        PeerMessage::Up(SiteId(0), report, Relayed::default()),
+    ]);
+}

@@ -1,5 +1,6 @@
 //! Whole inquiries over tables in memory, against sums over all of them.
 
+mod distinct;
 mod scale;
 
 use std::collections::BTreeMap;

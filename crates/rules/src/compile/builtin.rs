@@ -31,6 +31,7 @@ impl Compiler<'_> {
             | Function::Abs
             | Function::Min
             | Function::Max => Ok(None),
+            Function::Distinct => self.distinct(&call.arguments[0]).map(Some),
             Function::Quantile => self.quantile(&call.arguments).map(Some),
             function @ (Function::Entropy | Function::Herfindahl | Function::Divergence) => {
                 self.mix_statistic(function, call).map(Some)
@@ -94,6 +95,23 @@ impl Compiler<'_> {
             sums.push(Sum { of: Some(self.monomial(&moments, powers)?), window: self.window });
         }
         Ok(Some((statistic, Reading::Sums(sums))))
+    }
+
+    fn distinct(&mut self, field: &Ast) -> Result<(Statistic, Reading), Mistake> {
+        let mistake = |message, help| Err(Mistake::new(&field.span, message, help));
+        let Form::Name(name) = field.form else {
+            return mistake("`distinct` counts the values of one field", "write it like `distinct(client)`");
+        };
+        let index = self.field(name, &field.span)?;
+        if self.by.contains(&index) {
+            return mistake("each group has just one value of a field in `by`", "count another field");
+        }
+        if self.window.offset_ticks > 0 {
+            return mistake("a distinct count is of a window that ends now", "remove the `offset`");
+        }
+        self.distinct = Some(index);
+        let records = || Sum { of: None, window: self.window };
+        Ok((Statistic::Distinct, Reading::Sums(vec![records(), records()])))
     }
 
     fn mix_statistic(&mut self, function: Function, call: &Call) -> Result<(Statistic, Reading), Mistake> {

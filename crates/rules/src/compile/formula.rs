@@ -107,6 +107,11 @@ impl Formula<'_, '_> {
                 let message = format!("`{}` must be a rule's whole value", call.name);
                 Err(Mistake::new(&call.name_span, message, "move the arithmetic to the limit"))
             }
+            Function::Distinct => Err(Mistake::new(
+                &call.name_span,
+                "`distinct` must be a rule's whole value, since sites can only bound it from above",
+                "move the arithmetic to the limit",
+            )),
             Function::Count | Function::Sum => self.total(function, call),
             Function::Rate => {
                 let seconds = (self.window.ticks * TICK_MS) as f64 / 1000.0;

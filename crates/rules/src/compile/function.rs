@@ -20,6 +20,7 @@ pub(super) enum Function {
     Herfindahl,
     Divergence,
     Quantile,
+    Distinct,
     Sqrt,
     Log,
     Exp,
@@ -29,7 +30,7 @@ pub(super) enum Function {
 }
 
 /// Each function with a number of arguments that it takes, and a call to show as an example.
-const FUNCTIONS: [(Function, usize, &str); 22] = [
+const FUNCTIONS: [(Function, usize, &str); 23] = [
     (Function::Count, 0, "count()"),
     (Function::Sum, 1, "sum(x)"),
     (Function::Rate, 1, "rate(x)"),
@@ -46,6 +47,7 @@ const FUNCTIONS: [(Function, usize, &str); 22] = [
     (Function::Herfindahl, 1, "herfindahl(category)"),
     (Function::Divergence, 2, "kl_divergence(category, {east: 60, west: 39, other: 1})"),
     (Function::Quantile, 3, "quantile(x, 0.99, [10, 50, 100, 500])"),
+    (Function::Distinct, 1, "distinct(field)"),
     (Function::Sqrt, 1, "sqrt(a)"),
     (Function::Log, 1, "log(a)"),
     (Function::Exp, 1, "exp(a)"),
@@ -55,7 +57,7 @@ const FUNCTIONS: [(Function, usize, &str); 22] = [
 ];
 
 /// What other tools call our functions.
-const FOREIGN_NAMES: [(&str, &str); 11] = [
+const FOREIGN_NAMES: [(&str, &str); 15] = [
     ("avg", "mean"),
     ("increase", "sum"),
     ("irate", "rate"),
@@ -67,6 +69,10 @@ const FOREIGN_NAMES: [(&str, &str); 11] = [
     ("percentile", "quantile"),
     ("median", "quantile"),
     ("ln", "log"),
+    ("cardinality", "distinct"),
+    ("count_distinct", "distinct"),
+    ("dc", "distinct"),
+    ("uniq", "distinct"),
 ];
 
 impl Function {

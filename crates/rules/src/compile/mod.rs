@@ -16,6 +16,7 @@ use safezone_zones::Statistic;
 pub(crate) use self::needs::Dialect;
 use self::needs::{Need, Needs};
 use self::term::Scaled;
+use crate::distinct::{COUNT_SUM, Counted, Secret};
 use crate::error::{Mistake, Span};
 use crate::sums::{Graph, Headroom, Recipe, Requirement, Tally, Term, Test};
 use crate::syntax::Ast;
@@ -73,6 +74,8 @@ pub(crate) struct Compiler<'a> {
     totals: BTreeMap<Option<Term>, Needs>,
     /// Whether a statistic other than a total has read [`Field::LINE`].
     weighs_lines: bool,
+    /// The field whose values it counts, if the value is `distinct(field)`.
+    distinct: Option<usize>,
     dialect: Dialect,
 }
 
@@ -80,7 +83,7 @@ impl<'a> Compiler<'a> {
     pub fn new(fields: &'a [Field], by: Vec<usize>, window: Window, dialect: Dialect) -> Self {
         let (used, needs) = by.iter().map(|&index| (index, Need::Field(index))).unzip();
         let (graph, totals) = Default::default();
-        Self { graph, fields, window, by, used, needs, totals, weighs_lines: false, dialect }
+        Self { graph, fields, window, by, used, needs, totals, weighs_lines: false, distinct: None, dialect }
     }
 
     /// The field at `index` is required of the records that pass `test`, or with none of all.
@@ -109,7 +112,7 @@ impl<'a> Compiler<'a> {
     }
 
     /// Compiles `value` over the records that pass `filter` and have the fields that the rule [needs].
-    pub fn value(mut self, value: &Ast, filter: Option<Test>) -> Result<Compiled, Mistake> {
+    pub fn value(mut self, value: &Ast, filter: Option<Test>, secret: Secret) -> Result<Compiled, Mistake> {
         let own_window = self.window;
         let (span, (value, window)) = (&value.span, period::peel(value, own_window)?);
         self.window = window;
@@ -128,6 +131,9 @@ impl<'a> Compiler<'a> {
             }
             Reading::Sums(sums) => sums.into_iter().map(|sum| self.tally(sum, counted)).collect(),
         };
+        if let Some(field) = self.distinct {
+            sum_names[COUNT_SUM] = format!("distinct({})", self.fields[field].name);
+        }
         for (name, &window) in sum_names.iter_mut().zip(&windows).filter(|(_, window)| **window != own_window)
         {
             period::check(window, span)?;
@@ -138,7 +144,10 @@ impl<'a> Compiler<'a> {
         let counted_if_keyed = self.counted(&other_fields, filter);
         let any_size = max_magnitudes.keys().map(|&index| (index, i64::MAX)).collect();
         let tests = [counted, counted_if_keyed, self.counted(&any_size, filter)];
-        let recipe = Recipe::new(self.graph, tests, tallies, self.fields, &self.by);
+        let mut recipe = Recipe::new(self.graph, tests, tallies, self.fields, &self.by);
+        if let Some(field) = self.distinct {
+            recipe.count_distinct(Counted { field, secret }, &self.fields[field]);
+        }
         let is_needed = |index: &usize| {
             self.needs.contains(&Need::Field(*index)) && self.fields[*index].default().is_none()
         };

@@ -79,6 +79,14 @@ impl Settings<'_> {
     ) -> Result<(OwnLimit, Option<TableUse>), Mistake> {
         let (side, written) = self.side()?;
         let limit = written.get_ref().0.default.map(|number| side.at(number));
+        if *statistic == Statistic::Distinct && self.below.is_some() {
+            let message = "a distinct count fires only `above`: sites can bound it from above in silence, and not from below";
+            return Err(Mistake::new(
+                &written.span(),
+                message,
+                "to page when traffic stops, use count() with `below`",
+            ));
+        }
         if limit.is_some_and(|limit| !limit.threshold().is_finite()) {
             return Err(Mistake::new(&written.span(), "a limit must be finite", "write a number"));
         }

@@ -22,6 +22,7 @@ pub(crate) use self::query::{compile_query, usual_window};
 use self::rules::{RuleEntry, Rules};
 pub use self::sources::SourcePolicy;
 use crate::compile::Dialect;
+use crate::distinct::Secret;
 use crate::error::Mistake;
 use crate::sums::Requirement;
 use crate::{Field, Rule, RuleSet, duration};
@@ -60,6 +61,9 @@ struct File {
     duration_field: Option<Text>,
     duration_unit: Option<Text>,
     weight_field: Option<Text>,
+    // Without it, hashes have a key that anybody can look up. That changes no verdict under a limit of up to 16,384. Under
+    // a higher one, visitors who choose their own values could keep them out of the sample. See journal/distinct-counts.md.
+    distinct_secret: Option<Text>,
     #[serde(default)]
     fields: BTreeMap<Text, FieldEntry>,
     #[serde(skip)]
@@ -75,6 +79,10 @@ impl File {
 
     fn window_ticks(&self) -> Result<u64, Mistake> {
         self.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks)
+    }
+
+    fn secret(&self) -> Secret {
+        self.distinct_secret.as_ref().map(|text| Secret::of(text.get_ref())).unwrap_or_default()
     }
 
     fn unseen_for_ms(&self) -> Result<u64, Mistake> {
@@ -111,7 +119,8 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
 
     let mut compiled = Rules::new(source, &fields, window_ticks, dialect)
         .with_lease(lease_ms)
-        .with_unseen_for(unseen_for_ms);
+        .with_unseen_for(unseen_for_ms)
+        .with_secret(file.secret());
     let rules =
         all(file.rule.iter().map(|entry| compiled.over(visible.to(entry.namespace.as_ref())).add(entry)))?;
     Ok(RuleSet {
@@ -120,6 +129,7 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
         freshness,
         source_policy: sources::check(&file).map_err(|m| vec![m])?,
         weight_field: file.weight_field.as_ref().map(|path| path.get_ref().clone()),
+        secret: file.secret(),
         requirements,
         ..RuleSet::new(source.into(), lease_ms, fields, rules)
     })
@@ -151,7 +161,8 @@ pub(crate) fn compile_over(
         }
     }
     let mut compiled = Rules::new(source, fields, file.window_ticks().ok()?, Dialect::Current)
-        .with_unseen_for(file.unseen_for_ms().ok()?);
+        .with_unseen_for(file.unseen_for_ms().ok()?)
+        .with_secret(file.secret());
     let wanted = file.rule.iter().filter(|entry| is_wanted(entry.name.get_ref()));
     wanted.map(|entry| compiled.over(visible.to(entry.namespace.as_ref())).add(entry).ok()).collect()
 }

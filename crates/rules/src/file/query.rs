@@ -11,7 +11,7 @@ use crate::sections::{DEFAULT_NAMESPACE, parts};
 use crate::{Query, RuleSet};
 
 pub(crate) fn compile_query(query: &Query) -> Result<RuleSet, String> {
-    let Query { fields, value, filter, sites, by, window, min_records } = query;
+    let Query { fields, value, filter, sites, by, window, min_records, secret } = query;
     let settings: [(&str, Option<toml::Value>); 8] = [
         ("name", Some("query".into())),
         ("above", Some(f64::MIN.into())),
@@ -32,8 +32,10 @@ pub(crate) fn compile_query(query: &Query) -> Result<RuleSet, String> {
         format!("in `{setting}`: {message}{}", help.map(|help| format!("; {help}")).unwrap_or_default())
     };
     let entry: RuleEntry = toml::from_str(&source).map_err(|error| in_words(from_toml(&error)))?;
-    let rule =
-        Rules::new(&source, fields, DEFAULT_WINDOW_TICKS, Dialect::Current).add(&entry).map_err(in_words)?;
+    let rule = Rules::new(&source, fields, DEFAULT_WINDOW_TICKS, Dialect::Current)
+        .with_secret(*secret)
+        .add(&entry)
+        .map_err(in_words)?;
     check_lines(&entry, &rule).map_err(in_words)?;
     Ok(RuleSet::new(source.into(), DEFAULT_LEASE_MS, fields.clone(), vec![rule]))
 }

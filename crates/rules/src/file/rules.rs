@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::groups::{MAX_GROUPS, MAX_KEY_BYTES, explain_by, group_by};
 use super::{Text, duration_ms, limits, window_ticks};
 use crate::compile::{Compiled, Compiler, Dialect};
+use crate::distinct::Secret;
 use crate::duration::TICK_MS;
 use crate::error::Mistake;
 use crate::namespace::DEFAULT_NAMESPACE;
@@ -23,6 +24,8 @@ const MAX_NAME_BYTES: usize = 128;
 const MAX_SUMS: usize = 1 << 15;
 /// Each keeps a table of keys at every site, and takes its own pass over every batch.
 const MAX_KEYED_RULES: usize = 100;
+/// Each hashes every record, and keeps sets of its own at every site.
+const MAX_DISTINCT_RULES: usize = 32;
 /// A rule with many sums watches fewer keys by default, so that it has at most this many totals.
 const DEFAULT_MAX_KEYED_SUMS: usize = 1 << 26;
 const DEFAULT_FORGET_AFTER_MS: u64 = 3_600_000;
@@ -96,9 +99,11 @@ pub(super) struct Rules<'a> {
     dialect: Dialect,
     lease_ms: u64,
     unseen_for_ms: u64,
+    secret: Secret,
     names: BTreeSet<String>,
     sums: usize,
     keyed_rules: usize,
+    distinct_rules: usize,
 }
 
 impl<'a> Rules<'a> {
@@ -110,6 +115,10 @@ impl<'a> Rules<'a> {
         Self { unseen_for_ms, ..self }
     }
 
+    pub fn with_secret(self, secret: Secret) -> Self {
+        Self { secret, ..self }
+    }
+
     pub fn new(source: &'a str, fields: &'a [Field], default_window_ticks: u64, dialect: Dialect) -> Self {
         Self {
             source,
@@ -118,9 +127,11 @@ impl<'a> Rules<'a> {
             dialect,
             lease_ms: super::DEFAULT_LEASE_MS,
             unseen_for_ms: super::DEFAULT_UNSEEN_FOR_MS,
+            secret: Secret::default(),
             names: BTreeSet::new(),
             sums: 0,
             keyed_rules: 0,
+            distinct_rules: 0,
         }
     }
 
@@ -208,6 +219,11 @@ impl<'a> Rules<'a> {
             let message = format!("a file holds at most {MAX_KEYED_RULES} rules with a field in `by`");
             return Err(Mistake::new(&entry.name.span(), message, "merge rules by adding a field to `by`"));
         }
+        self.distinct_rules += usize::from(rule.is_distinct());
+        if rule.is_distinct() && self.distinct_rules > MAX_DISTINCT_RULES {
+            let message = format!("a file holds at most {MAX_DISTINCT_RULES} rules with `distinct`");
+            return Err(Mistake::new(&entry.name.span(), message, "merge rules by adding a field to `by`"));
+        }
         rule.former_wait_fingerprints = wait_fingerprints(&rule, rule.sum_keys());
         rule.format_2_wait_fingerprints = self.format_2_wait_fingerprints(entry, &rule);
         let is_category = |&field: &usize| matches!(self.fields[field].kind, FieldKind::Category { .. });
@@ -247,7 +263,8 @@ impl<'a> Rules<'a> {
         };
         let fields: Vec<Field> = self.fields.iter().map(as_string).collect();
         let twin = Rules::new(self.source, &fields, self.default_window_ticks, self.dialect)
-            .with_lease(self.lease_ms);
+            .with_lease(self.lease_ms)
+            .with_secret(self.secret);
         let recipe = twin.compile(entry, &rule.by, Window::new(rule.window_ticks, 0)).ok()?.recipe;
         (recipe.meanings.digest() == rule.recipe.meanings.digest())
             .then(|| wait_fingerprints(rule, &recipe.keys))
@@ -287,7 +304,7 @@ impl<'a> Rules<'a> {
             .as_ref()
             .map(|text| within(self.source, text, |ast| compiler.test(ast)))
             .transpose()?;
-        within(self.source, &entry.value, |ast| compiler.value(ast, filter))
+        within(self.source, &entry.value, |ast| compiler.value(ast, filter, self.secret))
     }
 }
 

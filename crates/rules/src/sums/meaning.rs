@@ -91,6 +91,16 @@ impl Meanings {
         }
     }
 
+    /// Its last sum is the count of a field's values, which are hashed with this secret.
+    pub fn count_distinct(&mut self, field: &Field, secret: i128) {
+        let values = if let FieldKind::Category { values } = &field.kind { &values[..] } else { &[] };
+        let values: BTreeSet<i128> = values.iter().map(|value| text_key(value)).collect();
+        if let Some(last) = self.tallies.last_mut() {
+            let parts = [last.hash.into(), field_meaning(field).into(), secret];
+            last.hash = key_of("distinct", parts.into_iter().chain(values));
+        }
+    }
+
     /// Whether each text stands for the same records in both.
     fn reads_texts_like(&self, other: &Self) -> bool {
         self.strings.is_disjoint(&other.categories_of_numbers)

@@ -3,6 +3,7 @@
 use super::graph::{field_key, key_of};
 use super::meaning::Meanings;
 use super::{Graph, NodeId, Tally, Test};
+use crate::distinct::{COUNT_SUM, Counted};
 use crate::{Field, FieldKind};
 
 /// A rule's tallies, over a graph of its own. Nothing about it depends on the other rules in the file.
@@ -26,6 +27,7 @@ pub(crate) struct Recipe {
     /// For each sum, a hash of what it adds up and of the fields that it is kept by.
     pub keys: Vec<u64>,
     pub meanings: Meanings,
+    pub distinct: Option<Counted>,
 }
 
 impl Recipe {
@@ -53,7 +55,16 @@ impl Recipe {
         let meanings = Meanings::new(&graph, fields, counted, &tallies, by_fields);
         let by = by.iter().map(|&index| (index, fields[index].kind.clone())).collect();
         let name_fields = (0..fields.len()).filter(|&index| fields[index].path == "__name__").collect();
-        Self { graph, tallies, counted, counted_if_keyed, wanted, steps, by, name_fields, keys, meanings }
+        Self { graph, tallies, counted, counted_if_keyed, wanted, steps, by, name_fields, keys, meanings, distinct: None }
+    }
+
+    /// Has its second sum stand for a distinct count, so that no other sum passes for that.
+    pub fn count_distinct(&mut self, counted: Counted, field: &Field) {
+        let secret = i128::from_le_bytes(counted.secret.0);
+        let parts = [self.keys[COUNT_SUM].into(), field_key(field), secret];
+        self.keys[COUNT_SUM] = key_of("distinct", parts.into_iter());
+        self.meanings.count_distinct(field, secret);
+        self.distinct = Some(counted);
     }
 
     /// How many passes over a batch's columns it takes.

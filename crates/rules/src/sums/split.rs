@@ -8,8 +8,9 @@ use std::sync::Arc;
 use super::Recipe;
 use super::columns::{Columns, Lane, Sink};
 use super::mask::{CHUNK_RECORDS, Mask};
+use crate::distinct::Counted;
 use crate::group::SEPARATOR;
-use crate::{Batch, Decimal, Dictionary, Field, FieldKind, KeyRef, Rule, RuleSet};
+use crate::{Batch, Decimal, Dictionary, Field, FieldKind, GroupBy, KeyRef, Rule, RuleSet};
 
 /// A longer value is cut to this, and followed by `…` and its hash, so that any row fits a message.
 const MAX_VALUE_BYTES: usize = 1024;
@@ -25,6 +26,8 @@ pub struct Split {
     /// The value that a record must have in each field of the group's key.
     group: Vec<(usize, Field, String)>,
     fields: Vec<usize>,
+    /// The field whose values the rule counts, if it is a distinct rule.
+    distinct: Option<(Counted, Field)>,
 }
 
 /// Where a [`Split`] adds up.
@@ -34,18 +37,32 @@ pub trait SplitRows {
 
     /// The sums of all rows, end to end.
     fn sums(&mut self) -> &mut [i128];
+
+    /// Under a distinct rule, a record of this row has the value with this hash.
+    fn saw(&mut self, _row: usize, _hash: u64) {}
 }
 
 impl Split {
     /// Splits a rule of `rules` by the fields at these indexes. Only the records count that have the values
     /// in `pins`, which are of fields that the rule reads.
     pub fn new(rules: &RuleSet, rule: &Rule, pins: &[(usize, &str)], by: &[usize]) -> Self {
-        let field = |index: usize| rules.fields()[index].clone();
+        Self::over(rules.fields(), rule, pins, by)
+    }
+
+    /// That of a distinct rule by the fields in its own `by`.
+    pub(crate) fn by_own_keys(fields: &[Field], rule: &Rule) -> Option<Self> {
+        let by = || Vec::from_iter(rule.by.iter().filter_map(GroupBy::field));
+        rule.is_distinct().then(|| Self::over(fields, rule, &[], &by()))
+    }
+
+    fn over(fields: &[Field], rule: &Rule, pins: &[(usize, &str)], by: &[usize]) -> Self {
+        let field = |index: usize| fields[index].clone();
         Self {
             recipe: Arc::clone(&rule.recipe),
             by: by.iter().map(|&index| (index, field(index))).collect(),
             group: pins.iter().map(|&(index, value)| (index, field(index), value.to_owned())).collect(),
             fields: rule.fields.iter().chain(by).copied().collect(),
+            distinct: rule.distinct().map(|counted| (counted, field(counted.field))),
         }
     }
 
@@ -166,6 +183,18 @@ impl<R: SplitRows> Sink for Adder<'_, R> {
                 *sum = sum.wrapping_add(amount);
             });
             first += tally.sums();
+        }
+        if let Some((Counted { field: index, secret }, field)) = &self.split.distinct {
+            let (Batch { columns, weights, .. }, texts) = (self.batch, self.batch.dictionary(*index));
+            Mask(if self.is_in_window[0] { selected } else { 0 }).for_each_index(|at| {
+                // A record of the weight 0 only names a series.
+                if weights.get(records.start + at) != Some(&0) {
+                    let cell = columns[*index].get(records.start + at).copied().unwrap_or(Batch::ABSENT);
+                    self.key.clear();
+                    write_value(field, texts, cell, &mut self.key);
+                    self.rows.saw(starts[at] / self.is_in_window.len(), secret.hash(&self.key));
+                }
+            });
         }
     }
 }

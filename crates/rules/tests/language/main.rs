@@ -9,6 +9,7 @@
 
 mod absence;
 mod changes;
+mod distinct;
 mod groups;
 mod mistakes;
 mod namespaces;

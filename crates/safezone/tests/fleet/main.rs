@@ -12,6 +12,7 @@ mod clocks;
 mod commands;
 mod dashboard;
 mod demo;
+mod distinct;
 mod dry_runs;
 mod explain;
 mod failover;

@@ -209,6 +209,7 @@ async fn flood(address: String, falsify: fn(&mut Report)) {
         loop {
             let through = Tick::at(clock::unix_ms()) - 1;
             let mut report = Report {
+                hashes: Vec::new(),
                 uncounted: Default::default(),
                 gaps: Vec::new(),
                 process: Process {

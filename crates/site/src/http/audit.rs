@@ -9,6 +9,7 @@ use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use safezone_net::http::ApiError;
 use safezone_protocol::{Caveat, LogId, Tick};
+use safezone_rules::distinct::{self, COUNT_SUM, Smallest};
 use safezone_rules::{GroupKey, RuleSet};
 use tokio::sync::Semaphore;
 
@@ -111,12 +112,22 @@ pub fn testify(
     let ticks = Tick(reach.start)..tick + 1;
     let catalog = catalog(&ticks).map_err(internal)?;
     let hole = catalog.has_hole_in(&ticks).then_some(Caveat::LostInput);
+    let mut hashes = Smallest::default();
     let gaps = reread(&catalog, &rules, ticks, |logged, span, pane| {
         let stamp = pane.stamp(logged);
         let from = |first: u64| (stamp.dated.0 >= first).then_some(span.first);
         extent = extent.and(Extent { first: from(reach.start), waiting: from(reach.end) });
         position = position.max(span.last);
         last_backdated = last_backdated.max(stamp.backdated().map_or(0, |_| span.last));
+        for sightings in pane.sightings.iter().filter(|_| stamp.counts_in(rule.windows[0], tick)) {
+            let key = group.as_ref().map_or(&[][..], GroupKey::as_bytes);
+            let is_ours = Vec::from_iter(sightings.keys().map(|it| it == key));
+            sightings
+                .hashes()
+                .iter()
+                .filter(|(row, _)| is_ours[*row])
+                .for_each(|(_, hash)| hashes.add(*hash));
+        }
         for ((sum, more), lookback) in
             sums.iter_mut().zip(pane.sums_of(rule, group.as_ref())).zip(&rule.windows)
         {
@@ -126,7 +137,12 @@ pub fn testify(
         }
     });
     let (gaps, window) = (gaps.map_err(internal)?, extent.span(position, last_backdated));
+    let hashes = hashes.sort().to_vec();
+    if rule.is_distinct() {
+        sums[COUNT_SUM] = distinct::count(&hashes).into();
+    }
     Ok(Testimony {
+        hashes,
         log: log.to_string(),
         first: window.map(|span| span.first),
         last: window.map(|span| span.last),

@@ -150,6 +150,7 @@ fn build(catalog: &mut Catalog, mut fill: Fill) -> anyhow::Result<Fill> {
         fill.gaps.note(Caveat::LostInput, catalog.date_hole(tick, hole, fill.last_loss + 1));
     }
     fill.gaps.merge(gaps);
+    fill.finish();
     Ok(fill)
 }
 

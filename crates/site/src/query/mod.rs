@@ -82,7 +82,7 @@ impl Queries {
             Question::Begin(scope, _) => {
                 scope.running.map(|sums_fingerprint| Wanted { tick: Tick(scope.tick), sums_fingerprint, to })
             }
-            Question::Reach | Question::More(..) => None,
+            Question::Reach | Question::More(..) | Question::Hashes(..) => None,
         };
         let (task, state) = (Some(Task { question, sealed }), State::Working(link.downgrade()));
         let own = lane.clone();

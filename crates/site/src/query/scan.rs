@@ -74,6 +74,9 @@ pub fn scan(
         empty.row(KeyRef::new(&[]));
         table.add(&empty);
     }
+    if plan.rule().is_distinct() {
+        table.count_values();
+    }
     catalog.removed.into_iter().for_each(|removed| gaps.note(Caveat::ShortLog, removed.tick));
     if catalog.has_hole_in(&ticks) {
         gaps.note(Caveat::LostInput, tick);

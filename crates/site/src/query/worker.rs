@@ -80,6 +80,11 @@ fn answer(
                 held.as_mut().filter(|it| it.0 == first).context("it has restarted meanwhile")?;
             witness.answer(&request).map(Answer::More).context(UNREADABLE)
         }
+        Question::Hashes(first, request) => {
+            let (_, witness) =
+                held.as_ref().filter(|it| it.0 == first).context("it has restarted meanwhile")?;
+            witness.hashes(&request).map(Answer::Hashes).context("it was asked for its hashes too late")
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::generation::{Generation, SavedGeneration, SavedReach};
 use super::keyed::Tables;
 use super::saved_parts::{MAX_COUNT, RuleSets};
-use super::{Pane, UnseenGaps};
+use super::{Distinct, Pane, UnseenGaps};
 
 /// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and
 /// handed back to [`Window::handle_filled`](super::Window::handle_filled).
@@ -18,6 +18,7 @@ use super::{Pane, UnseenGaps};
 pub struct Fill {
     pub(super) generation: Generation,
     pub(super) tables: Tables,
+    pub(super) distinct: Distinct,
     ticks: Range<Tick>,
     /// The rules that are waiting for it, by index.
     waiting: Vec<usize>,
@@ -39,6 +40,7 @@ impl Fill {
     pub(super) fn new(rules: Arc<RuleSet>, waiting: Vec<usize>, ticks: Range<Tick>) -> Self {
         Self {
             tables: Tables::apart(&rules),
+            distinct: Distinct::new(&rules),
             generation: Generation::new(rules, Tick(0)),
             ticks,
             waiting,
@@ -53,6 +55,7 @@ impl Fill {
         self.tables.convert_pasts();
         self.generation = Generation::new(Arc::new(self.generation.rules.only(&self.waiting)), Tick(0));
         self.tables = std::mem::take(&mut self.tables).only(&self.generation.rules);
+        self.distinct = Distinct::new(&self.generation.rules);
     }
 
     /// The fill to build in place of this empty one, if its gaps say that the log lacks the exact value of a field.
@@ -86,6 +89,12 @@ impl Fill {
         let stamp = pane.stamp(tick);
         self.generation.push(stamp.dated, span, &pane.sums);
         self.tables.push(stamp, span.first, &pane.keyed, Default::default());
+        self.distinct.push(stamp, &pane.sightings);
+    }
+
+    /// Does, after the last push, what the window would otherwise have to.
+    pub fn finish(&mut self) {
+        self.distinct.tidy(self.ticks.end - 1);
     }
 
     pub(super) fn save(&self) -> (SavedFill, SavedReach) {
@@ -105,6 +114,7 @@ impl Fill {
         Some(Self {
             generation,
             tables: Tables::default(),
+            distinct: Distinct::default(),
             ticks,
             waiting: Vec::new(),
             gaps,

@@ -89,6 +89,7 @@ impl Format2Window {
             .map(|(released, spares)| SavedReach { released, spares })
             .chain(std::iter::repeat_with(SavedReach::default));
         Some(SavedWindow {
+            distinct: Default::default(),
             tick,
             position,
             gaps,

@@ -33,6 +33,16 @@ impl From<Format3Window> for SavedWindow {
     fn from(
         Format3Window { tick, position, gaps, generations, fills, tables, absences, .. }: Format3Window,
     ) -> Self {
-        Self { tick, position, last_backdated: 0, gaps, generations, fills, tables, absences }
+        Self {
+            tick,
+            position,
+            last_backdated: 0,
+            gaps,
+            generations,
+            fills,
+            tables,
+            absences,
+            distinct: Default::default(),
+        }
     }
 }

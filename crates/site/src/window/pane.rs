@@ -1,6 +1,7 @@
 //! What some records add to every rule's sums.
 
 use safezone_protocol::{Span, Tick};
+use safezone_rules::distinct::Sightings;
 use safezone_rules::{Batch, GroupKey, Lacking, Rule, RuleSet};
 
 use super::rows::Rows;
@@ -13,6 +14,8 @@ pub struct Pane {
     pub(super) sums: Vec<i128>,
     /// One for each of [`RuleSet::groupings`]; or none at all.
     pub(super) keyed: Vec<Rows>,
+    /// One for each distinct rule; or none at all.
+    pub(crate) sightings: Vec<Sightings>,
     /// Their date, unless that is their arrival.
     pub(super) dated: Option<Tick>,
     /// One for each required field; or none at all, if only the sums are known.
@@ -79,6 +82,8 @@ impl Pane {
         self.lacking.extend(other.lacking.iter().skip(self.lacking.len()));
         self.keyed.iter_mut().zip(&other.keyed).for_each(|(rows, more)| rows.append(more));
         self.keyed.extend(other.keyed.iter().skip(self.keyed.len()).cloned());
+        self.sightings.iter_mut().zip(&other.sightings).for_each(|(known, later)| known.append(later));
+        self.sightings.extend(other.sightings.iter().skip(self.sightings.len()).cloned());
     }
 
     /// The sums of the only rule of the set that it was made for: those of one group, if the rule is keyed.
@@ -98,15 +103,21 @@ impl Pane {
         rows.grouping.members()[0].sums.iter().map(|&place| total[place]).collect()
     }
 
+    /// For each distinct rule in order, the values that its records have.
+    pub fn sightings(&self) -> &[Sightings] {
+        &self.sightings
+    }
+
     /// The memory that its sums by key take.
     pub fn keyed_bytes(&self) -> usize {
-        self.keyed.iter().map(Rows::bytes).sum()
+        self.keyed.iter().map(Rows::bytes).chain(self.sightings.iter().map(Sightings::bytes)).sum()
     }
 
     /// Stops keeping rows once they are beyond `max_bytes`.
     fn sum(rules: &RuleSet, batch: &Batch, max_bytes: usize) -> Self {
         let mut pane = Self { lacking: rules.lacking(batch), ..Self::from(vec![0; rules.pane_keys().len()]) };
         rules.accumulate(batch, &mut pane.sums);
+        pane.sightings = rules.sightings(batch);
         for grouping in rules.groupings() {
             pane.keyed.push(Rows::of(grouping, batch, max_bytes.saturating_sub(pane.keyed_bytes())));
         }

@@ -27,7 +27,8 @@ pub(crate) fn covers_no_records(statistic: &Statistic, zone: &Zone) -> bool {
 
 /// Its margin is 0 or more only where the value is not across the limit.
 fn calm(condition: &Condition) -> Option<Zone> {
-    not_across(&condition.statistic, condition.limit, false)
+    let total = condition.upper_bound();
+    not_across(&total.as_ref().unwrap_or(condition).statistic, condition.limit, false)
 }
 
 /// The same with a limit below a single total moved halfway to the first total that fires, so that one at the limit is inside.

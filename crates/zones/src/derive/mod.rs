@@ -90,6 +90,9 @@ pub(crate) fn zone_with(condition: &Condition, reference: &[i128], bound: Bound)
 }
 
 pub(crate) fn zone_for(condition: &Condition, reference: &[i128], side: Side, bound: Bound) -> Option<Zone> {
+    if let Some(total) = condition.upper_bound().filter(|_| side != Side::Across) {
+        return zone_for(&total, reference, side, bound);
+    }
     let (least, statistic) = (condition.least_records(), &condition.statistic);
     let value = match condition.judge(reference) {
         Finding::Safe(value) | Finding::Across(value) if side != Side::TooFewRecords => value,
@@ -143,6 +146,7 @@ fn risk(zone: &mut Builder, statistic: &Statistic, goal: Goal, bound: Bound) -> 
             let spreads = decimals.iter().enumerate().map(spread).collect();
             expression::risk(zone, goal, decimals, formula, spreads, bound)?
         }
+        Statistic::Distinct => return None,
     })
 }
 
@@ -158,6 +162,7 @@ pub(crate) fn kind(statistic: &Statistic, limit: Limit) -> &'static str {
         (Statistic::Variance { .. } | Statistic::StdDev { .. } | Statistic::Entropy { .. }, true)
         | (Statistic::Herfindahl { .. } | Statistic::Divergence { .. }, false) => "a tangent plane",
         (Statistic::Covariance { .. } | Statistic::Slope { .. }, _) => "a tangent plane less a square",
+        (Statistic::Distinct, _) => "linear, over the sites' own counts",
         (Statistic::Correlation | Statistic::Cosine, _) => "a cone in standardised moments",
         (Statistic::Expression { formula, .. } | Statistic::Totals { formula, .. }, _)
             if is_linear(formula) =>

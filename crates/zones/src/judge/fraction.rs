@@ -22,6 +22,7 @@ pub(super) fn value(statistic: &Statistic, sums: &[i128]) -> Option<f64> {
         Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. } => {
             window.evaluate(formula, decimals)?
         }
+        Statistic::Distinct => window.total(1, 0)?,
         _ => return None,
     };
     (top.unsigned_abs().max(bottom.unsigned_abs()) <= EXACT_MAX).then(|| top as f64 / bottom as f64)

@@ -119,6 +119,7 @@ impl Window<'_> {
             Statistic::Expression { decimals, formula } | Statistic::Totals { decimals, formula, .. } => {
                 self.evaluate(formula, decimals)
             }
+            Statistic::Distinct => Some(self.sums[1].into()),
         }
     }
 

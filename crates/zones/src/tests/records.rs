@@ -112,7 +112,7 @@ pub fn textbook_value(statistic: &Statistic, window: &[Record]) -> Option<f64> {
             mix().map(|(index, p)| p * (p / weights[index] * weights.iter().sum::<f64>()).log2()).sum()
         }
         Statistic::Quantile { .. } => ninth_decile(&counts, n),
-        Statistic::Totals { .. } => return None,
+        Statistic::Totals { .. } | Statistic::Distinct => return None,
     };
     value.is_finite().then_some(value)
 }

@@ -14,7 +14,7 @@ use super::super::{Alert, DEADLINE_MS, FaultKind, Hole, SLACK_MS, Sight, ranges}
 use super::key_words::KeyWord;
 use super::search::scaled;
 use super::{Departure, Held, Lean, Look, Run, STORED_TICKS, Site, Sums, Values, added};
-use crate::oracle::{Truth, covered};
+use crate::oracle::{Truth, covered, distinct};
 
 /// What an alert is doing.
 #[derive(Clone, Debug)]
@@ -109,6 +109,10 @@ impl Values<'_> {
     ) -> Option<Vec<Sums>> {
         let none = vec![0; self.case.oracle.rule.windows.len()];
         let Held::Sight(sight, Some(departure)) = held else { return Some(vec![none]) };
+        // Nothing stands in for the distinct count of a site that is away.
+        if self.case.oracle.rule.is_distinct() && sight.is_away() {
+            return Some(Vec::from_iter(may_be_none.then_some(none)));
+        }
         let words = self.words(alert, look, departure)?;
         let of_kind = |kind: KeyWord| match kind {
             KeyWord::Nothing => Vec::new(),
@@ -167,6 +171,8 @@ impl Values<'_> {
 
     /// Some sums, each times its weight. A statistic of records takes a whole number of them.
     fn part_of(&self, sums: &[i128], weights: &[f64]) -> Sums {
+        let counted = self.case.oracle.rule.is_distinct().then(|| distinct::without_values(sums));
+        let sums = counted.as_deref().unwrap_or(sums);
         let condition = Condition { min_records: 0, ..self.case.oracle.rule.condition.clone() };
         let records =
             Some(Truth::size(&condition, sums)).filter(|it| *it > 0 && condition.statistic.is_per_record());
@@ -176,6 +182,9 @@ impl Values<'_> {
 
     /// Whether a leader may have no sums of a site that has left. It has none of most keys, and a takeover or an edit may lose any.
     pub(super) fn may_lack_word(&self, alert: &Alert, departure: &Departure, look: &Look) -> bool {
+        if self.case.oracle.rule.is_distinct() {
+            return true;
+        }
         if alert.is_key {
             return self.key_words(alert, departure, look).iter().any(|it| !matches!(it, KeyWord::Sums(_)));
         }
@@ -319,7 +328,7 @@ impl Values<'_> {
             all.extend(same.and_then(|it| self.words(alert, &page, it)).iter().flat_map(|it| it.all.clone()));
             // An edit of the window may have scaled sums that are of another length.
             if since * TICK_MS < case.definition.keeps_sums_since_ms() {
-                all.extend(Vec::from_iter(all.iter().map(|word| added(word, word, 1.0))));
+                all.extend(Vec::from_iter(all.iter().map(|word| self.part_of(word, &vec![2.0; word.len()]))));
             }
             let mut known = BTreeSet::new();
             all.retain(|word| known.insert(word.clone()));

@@ -142,6 +142,10 @@ struct Generator {
     /// Make every site a pair, and fail single members too. In a third of the seeds nothing else fails, and no site has an excuse
     #[arg(long, conflicts_with = "like")]
     pairs: bool,
+    // Off by default, so that each seed stays the plan that it was. journal/distinct-counts.md has what it found.
+    /// Give every seed customers, and rules that count their distinct clients
+    #[arg(long, conflicts_with_all = ["still", "like"])]
+    distinct: bool,
     // Off by default, since it says nothing of how often fresh seeds fail. Give it the plans that failed, after you have
     // mended them. journal/wrong-seeds.md has its rate of finds.
     /// Make each seed a variation of one of these saved plans, with its faults moved and up to three more
@@ -180,6 +184,7 @@ impl Generator {
             has_sources: self.sources,
             has_checkpoints: self.checkpoints,
             has_pairs: self.pairs,
+            has_distinct: self.distinct,
             without: self.without.clone(),
         }
     }

@@ -9,6 +9,7 @@ mod clocks;
 mod config;
 mod customers;
 mod dice;
+mod distinct;
 mod edits;
 mod options;
 mod pairs;
@@ -94,6 +95,8 @@ pub struct Generator {
     pub has_checkpoints: bool,
     /// Whether every site is a pair, whose single members fail too.
     pub has_pairs: bool,
+    /// Whether every seed has customers, and rules that count their distinct clients.
+    pub has_distinct: bool,
     /// What is never drawn.
     pub without: Vec<Feature>,
 }
@@ -124,6 +127,7 @@ impl Generator {
             ("sources", self.has_sources),
             ("checkpoints", self.has_checkpoints),
             ("pairs", self.has_pairs),
+            ("distinct", self.has_distinct),
         ];
         kinds.into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
     }
@@ -178,7 +182,12 @@ impl Generator {
             return self.never_whole(dice, seed, has_options, has_edits);
         }
         let (has_customers, has_bounds) = (
-            has_customers || is_crowded || self.has_tables || self.has_successions || self.is_dense,
+            has_customers
+                || is_crowded
+                || self.has_distinct
+                || self.has_tables
+                || self.has_successions
+                || self.is_dense,
             has_bounds && !is_crowded && (!self.is_dense || dice.one_in(2)),
         );
         let has_edits = has_edits || (is_crowded || self.has_wrong_clocks) && allows(Feature::Edits);
@@ -194,6 +203,9 @@ impl Generator {
         }
         if has_customers {
             customers::add(&mut rolls, &mut plan, &mut config, has_bounds, is_crowded, self.is_dense);
+        }
+        if self.has_distinct {
+            distinct::add(&mut plan, &mut config);
         }
         plan.rules = config.parse().expect("the drawn rules are valid");
         if has_customers && has_bounds && rolls.one_in(2) {
@@ -267,6 +279,9 @@ impl Generator {
         plan.draw_network(seed);
         let mut config = Config::of(&plan.rules);
         let absences = Churn::add(dice.fork(), &mut plan, &mut config, has_options, pace);
+        if self.has_distinct {
+            distinct::add(&mut plan, &mut config);
+        }
         plan.rules = config.parse().expect("the drawn rules are valid");
 
         let crossings = scout::customers(&plan);

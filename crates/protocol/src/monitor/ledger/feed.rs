@@ -24,9 +24,6 @@ const BUSY_BYTES: u64 = crate::message::ledger::PACKET_BYTES as u64;
 /// No correct site has more statements, whatever it has been asked for.
 const MOST_HELD: usize = 1 << 24;
 
-/// Bytes that have not moved for this long are lost, and not slow.
-const STUCK_MS: u64 = 2 * crate::timing::CUT_DEADLINE_MS;
-
 /// A site that breaks its stream again and again gets another this often, after so many.
 const START_MS: u64 = 1_000;
 const STARTS_IN_A_ROW: u64 = 3;
@@ -483,20 +480,7 @@ impl Feed {
         if *peer.1.get_or_insert(section.start) != section.start {
             return Err(Malformed);
         }
-        let before = stream.received();
-        let lost = section.chunk.offset.saturating_sub(before);
-        let is_overdue = lost > 0 && self.grant.is_overdue(now);
-        // On a slow line a chunk is more often overtaken than lost, and a copy would slow it further.
-        if lost > 0 && !is_overdue && (self.grant.has_begun(stream) || !affords(lost)) {
-            stream.take_patiently(&section.chunk)?;
-        } else {
-            stream.take(&section.chunk)?;
-        }
-        // The last request for them may have been lost too, while the site was cut off.
-        if is_overdue && now.steady_ms >= self.grant.moved_ms() + STUCK_MS {
-            stream.ask_again();
-        }
-        self.grant.note_received(now, before..stream.received());
+        self.grant.take(now, stream, &section.chunk, affords)?;
         *catch_up = recorder.begin_report(self.credit, stream)?.map(Box::new);
         let origin = unread.latest_with(Origin { through: report.through, log: report.log });
         while let Some(bytes) = stream.read()? {

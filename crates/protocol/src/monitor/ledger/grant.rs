@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use crate::Now;
+use super::Backlog;
 use crate::message::ledger::PACKET_BYTES;
-use crate::stream::Stream;
+use crate::stream::{Chunk, Malformed, Stream};
 use crate::timing::PATIENCE_MS;
+use crate::{Now, SiteId};
 
 /// A site may always send this many bytes unasked…
 const LEAST_STANDING_BYTES: u64 = PACKET_BYTES as u64;
@@ -26,6 +27,9 @@ const MOST_NAME_BYTES: usize = 48 << 10;
 /// A larger frame of an earlier leader's stream was a storm, and no usual round.
 const MOST_RESUMED_FRAME_BYTES: usize = 4 << 10;
 
+/// Bytes that have not moved for this long are lost, and not slow.
+const STUCK_MS: u64 = 2 * crate::timing::CUT_DEADLINE_MS;
+
 /// One site's equal part of the line.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Allowance {
@@ -37,7 +41,7 @@ pub(crate) struct Allowance {
 
 /// A site's window. Most of what it sends fits a standing one, and the leader's line has the rest sent in turn.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Grant {
+pub(crate) struct Grant {
     /// The offset up to which the site has been told that it may send, or is about to be.
     limit: u64,
     /// The bytes that the line last made room for, and when on the steady clock.
@@ -68,7 +72,32 @@ impl Grant {
         Self { rounds: [frame_bytes.min(MOST_RESUMED_FRAME_BYTES) as u64; 3], ..Self::default() }
     }
 
-    pub fn note_received(&mut self, now: Now, offsets: Range<u64>) {
+    /// Has the stream take in a chunk. `affords` says whether the line can carry so many bytes a second time.
+    pub fn take(
+        &mut self,
+        now: Now,
+        stream: &mut Stream,
+        chunk: &Chunk,
+        affords: impl FnOnce(u64) -> bool,
+    ) -> Result<(), Malformed> {
+        let before = stream.received();
+        let lost = chunk.offset.saturating_sub(before);
+        let is_overdue = lost > 0 && self.is_overdue(now);
+        // On a slow line a chunk is more often overtaken than lost, and a copy would slow it further.
+        if lost > 0 && !is_overdue && (self.has_begun(stream) || !affords(lost)) {
+            stream.take_patiently(chunk)?;
+        } else {
+            stream.take(chunk)?;
+        }
+        // The last request for them may have been lost too, while the site was cut off.
+        if is_overdue && now.steady_ms >= self.moved_ms() + STUCK_MS {
+            stream.ask_again();
+        }
+        self.note_received(now, before..stream.received());
+        Ok(())
+    }
+
+    fn note_received(&mut self, now: Now, offsets: Range<u64>) {
         // A storm comes with no window.
         self.limit = self.limit.max(offsets.end);
         self.rounds[2] += offsets.end - offsets.start;
@@ -79,14 +108,14 @@ impl Grant {
     }
 
     /// Bytes are missing. True if they have been for so long that they are to be asked for again, whatever that costs.
-    pub fn is_overdue(&mut self, now: Now) -> bool {
+    fn is_overdue(&mut self, now: Now) -> bool {
         let is_overdue = now.steady_ms >= *self.gap_ms.get_or_insert(now.steady_ms) + 2 * PATIENCE_MS;
         self.gap_ms = self.gap_ms.filter(|_| !is_overdue);
         is_overdue
     }
 
     /// Whether the short start of a long chunk has come, so that the rest is only slow.
-    pub fn has_begun(&self, stream: &Stream) -> bool {
+    fn has_begun(&self, stream: &Stream) -> bool {
         self.on_its_way(stream) > 0 && self.came_ms > self.bulk_ms
     }
 
@@ -142,9 +171,11 @@ impl Grant {
         if is_withheld { 0 } else { stream.announced().min(self.limit).saturating_sub(stream.received()) }
     }
 
-    /// How many bytes the line last made room for, and when.
-    pub fn last_bulk(&self) -> (u64, u64) {
-        (self.bulk.end - self.bulk.start, self.bulk_ms)
+    /// What the line must know of it.
+    pub fn backlog(&self, site: SiteId, stream: &Stream) -> Backlog {
+        let (waiting, on_its_way) = (self.waiting(stream), self.on_its_way(stream));
+        let last = (self.bulk.end - self.bulk.start, self.bulk_ms);
+        Backlog { site, waiting, on_its_way, last, moved_ms: self.moved_ms() }
     }
 
     /// When the site last made progress, or was given room to, on the steady clock.

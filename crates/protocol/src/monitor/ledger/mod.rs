@@ -55,7 +55,7 @@ pub(crate) use self::book::Book;
 pub(crate) use self::copy::{LedgerCopy, Piece};
 use self::explain::AtHand;
 use self::feed::Feed;
-pub(crate) use self::grant::Allowance;
+pub(crate) use self::grant::{Allowance, Grant};
 use self::limits::Editions;
 pub(crate) use self::listing::Lister;
 use self::named::Named;

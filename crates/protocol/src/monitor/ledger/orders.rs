@@ -39,6 +39,17 @@ pub(crate) enum Route {
     Doubtful,
 }
 
+impl Route {
+    /// The window for the requests that an order has, and how many bytes of them it has at most.
+    pub fn room(self, stream: &crate::stream::Stream) -> (u64, usize) {
+        match self {
+            Self::Direct => (DIRECT_BYTES as u64, DIRECT_BYTES),
+            Self::Relayed => (RELAYED_BYTES as u64, RELAYED_BYTES),
+            Self::Doubtful => (stream.in_flight(), RELAYED_BYTES),
+        }
+    }
+}
+
 /// Why a site is owed an order. Of two reasons, the greater counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Posting {
@@ -305,11 +316,7 @@ impl LedgerMonitor {
             // It goes on pushing the keys that have an alert.
             feed.grant.expect(prover.named.len());
         }
-        let (window, most) = match route {
-            Route::Direct => (DIRECT_BYTES as u64, DIRECT_BYTES),
-            Route::Relayed => (RELAYED_BYTES as u64, RELAYED_BYTES),
-            Route::Doubtful => (feed.stream().in_flight(), RELAYED_BYTES),
-        };
+        let (window, most) = route.room(feed.stream());
         if is_straggler {
             feed.repeat_both_ways(REPEATED_BYTES);
         }
@@ -355,11 +362,7 @@ impl LedgerMonitor {
     pub fn backlogs(&mut self) -> Vec<Backlog> {
         let LedgerProver { feeds, orders, .. } = &mut self.prover;
         orders.backlogged.retain(|site| feeds.get(site).is_some_and(|feed| feed.stream().lacks_bytes()));
-        let backlog = |site: &SiteId| {
-            let (grant, stream) = (&feeds[site].grant, feeds[site].stream());
-            let (waiting, on_its_way) = (grant.waiting(stream), grant.on_its_way(stream));
-            Backlog { site: *site, waiting, on_its_way, last: grant.last_bulk(), moved_ms: grant.moved_ms() }
-        };
+        let backlog = |site: &SiteId| feeds[site].grant.backlog(*site, feeds[site].stream());
         orders.backlogged.iter().map(backlog).filter(|it| it.waiting + it.on_its_way > 0).collect()
     }
 

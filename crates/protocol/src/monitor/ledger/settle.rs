@@ -194,7 +194,7 @@ impl LedgerProver {
 
     /// Whether a key that every site pushes is certainly across.
     pub(super) fn is_across(&self, key: &KeyTally) -> bool {
-        key.has_rows
+        (key.has_rows && !self.rule.is_distinct())
             && (self.rule.lists_limits() || !self.rule.has_own_limits())
             && self.condition_of(key.id).judge(&key.sums).side() == Some(Side::Across)
     }

@@ -336,8 +336,10 @@ impl<'a> Values<'a> {
 
     /// Sums with a hole may have a floor beside them, which fills it.
     fn words_of(&self, absent: &'a Absent<'a>) -> impl Iterator<Item = Word<'a>> + use<'a> {
-        let sums = absent.word.and_then(|it| it.sums.get(self.key));
-        let floor = absent.word.and_then(|it| it.floor_of(self.key)).filter(|it| sums.is_none() || *it > 0.0);
+        // Others may have the same values as a missing site, so its distinct count does not add to theirs.
+        let word = absent.word.filter(|_| !(absent.is_missing && self.rule.is_distinct()));
+        let sums = word.and_then(|it| it.sums.get(self.key));
+        let floor = word.and_then(|it| it.floor_of(self.key)).filter(|it| sums.is_none() || *it > 0.0);
         sums.map(Word::Sums).into_iter().chain(floor.map(Word::Floor))
     }
 

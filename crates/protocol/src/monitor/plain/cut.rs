@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use safezone_zones::Condition;
+use safezone_zones::{Condition, Statistic};
 
 use crate::message::Sample;
 use crate::monitor::Scope;
@@ -115,7 +115,9 @@ impl CompletedCut {
     ) {
         let earlier = earlier.filter(|earlier| earlier.tick < self.tick);
         decision.moved_since = earlier.map(|earlier| earlier.tick);
-        decision.earlier_sums = earlier.map(|earlier| earlier.total.clone());
+        decision.earlier_sums = earlier
+            .filter(|_| condition.statistic != Statistic::Distinct)
+            .map(|earlier| earlier.total.clone());
         let Some(value) = self.value else { return };
         let rose = value > earlier.and_then(|earlier| earlier.value).unwrap_or(condition.limit.threshold());
         let (comparison, earlier) =

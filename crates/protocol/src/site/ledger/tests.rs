@@ -112,6 +112,7 @@ impl Rig {
         });
         self.tables.extend(table.map(|table| (self.tick, table)));
         let sealed = SealedTick {
+            sets: Vec::new(),
             tick: self.tick,
             rules: self.rules.clone(),
             sums: Vec::new(),

@@ -7,7 +7,8 @@ use safezone_backtest::estimate::{Estimate, Load};
 use safezone_backtest::table_files::TableFiles;
 use safezone_protocol::TICK_MS;
 use safezone_protocol::timing::{PROMISE_MS, Schedule};
-use safezone_rules::RuleSet;
+use safezone_rules::distinct::EXACT;
+use safezone_rules::{Rule, RuleSet};
 use serde_json::json;
 
 use crate::print;
@@ -27,6 +28,12 @@ pub struct Args {
     /// For the estimates: how many keys, such as customers, a site sees for a rule that has a field in `by`
     #[arg(long, value_name = "N", default_value_t = 10_000)]
     keys: u32,
+    /// For the estimates: how many values, such as addresses, a site sees in the window of a distinct count
+    #[arg(long, value_name = "N", default_value_t = Load::USUAL_VALUES)]
+    values: u32,
+    /// For the warning about a distinct count's limit: how many sites the fleet has
+    #[arg(long, value_name = "N", default_value_t = 800)]
+    sites: u32,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -39,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let table = rule.table.as_ref().and_then(|used| tables.get(&used.name));
         table.and_then(|table| table.lacks_for_pages(rule)).iter().for_each(|it| eprintln!("warning: {it}"));
     }
-    let load = Load { records_per_s: args.rate, keys: args.keys };
+    let load = Load { records_per_s: args.rate, keys: args.keys, values: args.values };
     let estimates = rules.rules().iter().map(|rule| load.of_rule(&rules, rule));
     for rule in rules.rules().iter().filter(|rule| load.overfills(&rules, rule)) {
         eprintln!(
@@ -53,6 +60,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "warning: `{}` would be UNCERTAIN with more than about {sites} such sites, since each reports every key that is below the limit there; lower the limit, or watch only the keys of a table",
             rule.name
         );
+    }
+    for rule in rules.rules().iter().filter(|rule| rule.is_distinct()) {
+        doubts_about_distinct(&rules, rule, args.sites)
+            .for_each(|it| eprintln!("warning: `{}` {it}", rule.name));
     }
     let explained = rules.explain().into_iter().zip(estimates);
     if args.json {
@@ -93,7 +104,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if rules.rules().iter().any(|rule| rule.is_keyed()) {
         write!(out, " and {} keys (--keys)", args.keys)?;
     }
+    if rules.rules().iter().any(Rule::is_distinct) {
+        write!(out, ", with {} values in a window (--values)", args.values)?;
+    }
     Ok(writeln!(out, ".\n`safezone backtest` measures the traffic on your own logs.")?)
+}
+
+fn doubts_about_distinct(rules: &RuleSet, rule: &Rule, sites: u32) -> impl Iterator<Item = String> {
+    let limit = rule.default_limit().threshold();
+    let is_small = limit.is_some_and(|it| it < 2.0 * f64::from(sites))
+        && !rule.by_names.iter().any(|it| it == "site.name");
+    let may_be_large = rule.has_own_limits() || limit.is_some_and(|it| it > EXACT as f64);
+    let doubts = [
+        is_small.then(|| format!(
+            "has a limit under twice the number of sites ({sites}, see --sites), so sites cannot stay silent: it stays exact, and costs what it does at its busiest"
+        )),
+        (may_be_large && !rules.has_distinct_secret()).then(|| format!(
+            "estimates counts of over {EXACT} from a sample, which an attacker who reads our source can stay out of; set `distinct_secret` to a random text"
+        )),
+    ];
+    doubts.into_iter().flatten()
 }
 
 /// What `coordinators_apart` and the lease come to.

@@ -63,7 +63,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 )]
 fn estimate(rules: &RuleSet, rule: &Rule, cost: &Cost) -> Estimate {
     let keys = u32::try_from(cost.keys).unwrap_or(u32::MAX).max(1);
-    Load { records_per_s: (cost.records_per_s.ceil() as u32).max(1), keys }.of_rule(rules, rule)
+    Load { records_per_s: (cost.records_per_s.ceil() as u32).max(1), keys, values: Load::USUAL_VALUES }
+        .of_rule(rules, rule)
 }
 
 fn show(found: &PreviewedRule, estimate: Estimate) -> anyhow::Result<()> {

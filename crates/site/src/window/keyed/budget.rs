@@ -22,7 +22,7 @@ pub fn limit_key_memory(max_bytes: usize) {
     MAX_BYTES.get_or_init(|| max_bytes);
 }
 
-fn max_bytes() -> usize {
+pub fn max_bytes() -> usize {
     let max_bytes = MAX_BYTES.get().copied();
     #[cfg(test)]
     let max_bytes = MAX_BYTES_OF_TEST.get().or(max_bytes);

@@ -1,4 +1,5 @@
 mod backlogs;
+mod distinct;
 mod floods;
 mod groups;
 mod large;

@@ -1,0 +1,207 @@
+//! The sets of one rule's keys.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use safezone_protocol::{Dictionary, KeySet, Tick};
+use safezone_rules::distinct::{Bound, Sightings};
+
+use super::set::{Readable, Set};
+
+/// What a key takes beside its text and its entries.
+const KEY_BYTES: usize = 128;
+
+/// Keys that have found no room share so many places, by their hashes.
+const REFUSED_PLACES: usize = 1 << 20;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct KeySets {
+    keys: Dictionary,
+    /// By a key's id. A clone shares each until it changes.
+    sets: Vec<Option<Arc<Set>>>,
+    /// By a key's id, its count when that was last taken, and the first tick at which it may be another.
+    counts: Vec<(u64, Tick)>,
+    /// The sealed ticks that it has counted and can still be read at, in order.
+    readable: VecDeque<Tick>,
+    entry_bytes: usize,
+    /// For each place, the first tick whose window holds no record of a key that was given no set. It is empty if that is past.
+    pub refused: Arc<Vec<Tick>>,
+    /// The first tick at which no key lacks a record.
+    pub whole_from: Tick,
+}
+
+/// What a rule's sets may take.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Room {
+    pub bytes: usize,
+    pub key_bytes: usize,
+}
+
+impl KeySets {
+    /// Adds records that are in the window from `now` until a later tick.
+    ///
+    /// New keys may take half of the room, so that a flood of them leaves the others theirs. Once it is all taken, only sets
+    /// that are smaller than an equal part of that half still grow.
+    pub fn add(&mut self, sightings: &Sightings, (now, until): (Tick, Tick), room: Room) {
+        let keys = Vec::from_iter(sightings.keys());
+        let known = self.keys.find_all(&keys);
+        let mut id_of = |(key, known): (&[u8], Option<u32>)| match known {
+            Some(id) => Some(id as usize),
+            // The table of groups says that it leaves such keys out.
+            None if key.len() > room.key_bytes => None,
+            None if self.bytes() <= room.bytes / 2 => Some(self.admit(key)),
+            None => self.keys.find(key).or_else(|| self.refuse(key, until)),
+        };
+        let ids = Vec::from_iter(keys.into_iter().zip(known).map(&mut id_of));
+        let is_full = self.bytes() > room.bytes;
+        let most_bytes = if is_full { room.bytes / 2 / self.keys.keys().max(1) } else { usize::MAX };
+        for (id, hash) in sightings.hashes().iter().filter_map(|(row, hash)| Some((ids[*row]?, *hash))) {
+            self.change(id, |set, readable| match set.bytes() < most_bytes {
+                true => set.add(hash, until, now, readable),
+                false => set.whole_from = set.whole_from.max(until),
+            });
+        }
+    }
+
+    /// The id of a key, which gets a set if it has none.
+    fn admit(&mut self, key: &[u8]) -> usize {
+        let id = self.keys.intern(key);
+        if id >= self.sets.len() {
+            self.sets.resize(id + 1, None);
+            self.counts.resize(id + 1, (0, Tick(u64::MAX)));
+        }
+        if self.sets[id].is_none() {
+            let whole_from = self.refused_until(key);
+            self.change(id, |set, _| set.whole_from = whole_from);
+        }
+        id
+    }
+
+    fn refuse(&mut self, key: &[u8], until: Tick) -> Option<usize> {
+        let refused = Arc::make_mut(&mut self.refused);
+        refused.resize(REFUSED_PLACES, Tick(0));
+        refused[place_of(key)] = refused[place_of(key)].max(until);
+        self.whole_from = self.whole_from.max(until);
+        None
+    }
+
+    fn refused_until(&self, key: &[u8]) -> Tick {
+        self.refused.get(place_of(key)).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    fn change<T>(&mut self, id: usize, change: impl FnOnce(&mut Set, Readable) -> T) -> T {
+        let ends = self.readable.front().zip(self.readable.back());
+        let readable = ends.map(|(&first, &last)| Readable { first, last }).unwrap_or_default();
+        let shared = self.sets[id].get_or_insert_default();
+        self.entry_bytes -= shared.bytes();
+        let set = Arc::make_mut(shared);
+        let outcome = change(set, readable);
+        (self.entry_bytes, self.whole_from) =
+            (self.entry_bytes + set.bytes(), self.whole_from.max(set.whole_from));
+        self.counts[id].1 = Tick(0);
+        outcome
+    }
+
+    /// Counts every set at a tick that is being sealed, and gives `changed` each key whose count is new. The tick can be read
+    /// for `kept_ticks`.
+    pub fn seal(&mut self, tick: Tick, kept_ticks: u64, mut changed: impl FnMut(&[u8], u64)) {
+        while self.readable.pop_front_if(|oldest| tick.since(*oldest) >= kept_ticks).is_some() {}
+        for id in 0..self.counts.len() {
+            let (before, due) = self.counts[id];
+            if due > tick {
+                continue;
+            }
+            let (count, due) = self.change(id, |set, readable| set.count(tick, readable, kept_ticks));
+            self.counts[id] = (count, due.unwrap_or(Tick(u64::MAX)));
+            self.keys.key(id).filter(|_| count != before).into_iter().for_each(|key| changed(key, count));
+            if due.is_none() {
+                self.entry_bytes -= self.sets[id].take().map_or(0, |set| set.bytes());
+                self.keys.remove(id);
+            }
+        }
+        self.readable.push_back(tick);
+        if self.whole_from <= tick && !self.refused.is_empty() {
+            self.refused = Arc::default();
+        }
+    }
+
+    /// A key's count at the last tick that was sealed.
+    pub fn count_of(&self, key: &[u8]) -> u64 {
+        self.keys.find(key).map_or(0, |id| self.counts[id].0)
+    }
+
+    /// Whether a key may lack a record of the window at `tick`.
+    pub fn may_lack(&self, key: &[u8], tick: Tick) -> bool {
+        tick < self.set_of(key).map_or_else(|| self.refused_until(key), |set| set.whole_from)
+    }
+
+    pub fn has(&self, tick: Tick) -> bool {
+        self.readable.binary_search(&tick).is_ok()
+    }
+
+    pub fn hashes(&self, tick: Tick, key: &[u8], bound: Bound) -> impl Iterator<Item = u64> {
+        self.set_of(key).into_iter().flat_map(move |set| set.at(tick, bound))
+    }
+
+    fn set_of(&self, key: &[u8]) -> Option<&Set> {
+        self.sets[self.keys.find(key)?].as_deref()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &Set)> {
+        self.sets.iter().enumerate().filter_map(|(id, set)| Some((self.keys.key(id)?, set.as_deref()?)))
+    }
+
+    /// Adds a key's hashes from elsewhere, each with the first tick whose window lacks it.
+    pub fn put(
+        &mut self,
+        key: &[u8],
+        whole_from: Tick,
+        hashes: impl Iterator<Item = (u64, Tick)>,
+        now: Tick,
+    ) {
+        let id = self.admit(key);
+        self.change(id, |set, readable| {
+            set.whole_from = set.whole_from.max(whole_from);
+            hashes.for_each(|(hash, until)| set.add(hash, until, now, readable));
+        });
+    }
+
+    /// Puts each set in order, so that the first count takes little time.
+    pub fn tidy(&mut self, now: Tick) {
+        for id in Vec::from_iter((0..self.sets.len()).filter(|id| self.sets[*id].is_some())) {
+            self.change(id, |set, readable| set.tidy(now, readable));
+        }
+    }
+
+    /// Takes in the sets of the records that came after its own. It has sealed no tick.
+    pub fn append(&mut self, newer: &Self, now: Tick) {
+        if !newer.refused.is_empty() {
+            let lacking = Vec::from_iter(
+                self.iter().filter(|(key, _)| newer.set_of(key).is_none()).map(|it| it.0.to_vec()),
+            );
+            lacking.iter().for_each(|key| self.put(key, newer.refused_until(key), std::iter::empty(), now));
+        }
+        newer.iter().for_each(|(key, set)| self.put(key, set.whole_from, set.remaining(now), now));
+        if !newer.refused.is_empty() {
+            let refused = Arc::make_mut(&mut self.refused);
+            refused.resize(REFUSED_PLACES, Tick(0));
+            refused.iter_mut().zip(&*newer.refused).for_each(|(ours, theirs)| *ours = (*ours).max(*theirs));
+        }
+        self.whole_from = self.whole_from.max(newer.whole_from);
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.entry_bytes + self.keys.key_bytes() + KEY_BYTES * self.keys.keys()
+    }
+
+    /// Whether [`Self::refused`] could be this.
+    pub fn fits_refused(refused: &[Tick]) -> bool {
+        [0, REFUSED_PLACES].contains(&refused.len())
+    }
+}
+
+fn place_of(key: &[u8]) -> usize {
+    KeySet::hash(key) as usize % REFUSED_PLACES
+}
