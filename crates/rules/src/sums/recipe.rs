@@ -55,7 +55,19 @@ impl Recipe {
         let meanings = Meanings::new(&graph, fields, counted, &tallies, by_fields);
         let by = by.iter().map(|&index| (index, fields[index].kind.clone())).collect();
         let name_fields = (0..fields.len()).filter(|&index| fields[index].path == "__name__").collect();
-        Self { graph, tallies, counted, counted_if_keyed, wanted, steps, by, name_fields, keys, meanings, distinct: None }
+        Self {
+            graph,
+            tallies,
+            counted,
+            counted_if_keyed,
+            wanted,
+            steps,
+            by,
+            name_fields,
+            keys,
+            meanings,
+            distinct: None,
+        }
     }
 
     /// Has its second sum stand for a distinct count, so that no other sum passes for that.

@@ -166,3 +166,15 @@ fn a_key_that_finds_no_room_for_its_values_is_unwatched_until_they_have_left_and
     let last = last.unwrap();
     assert_eq!((last.caveats(), count(&last, 0, &GroupKey::new(["flooded-7"]))), (Vec::new(), Some(50)));
 }
+
+#[test]
+fn a_checkpoint_has_the_sets() {
+    use crate::checkpoint::Checkpoint;
+    let (rules, mut bytes) = (rules(&[("distinct(x)", 36_000, BY_KEY)]), Vec::new());
+    let mut window = Window::new(rules.clone(), LogId(1));
+    push(&mut window, 1001, (0..100).map(|value| ("a".to_owned(), value)));
+    Checkpoint { window, keys: Default::default(), segments: Vec::new() }.encode(&mut bytes).unwrap();
+    let mut window = Checkpoint::decode(&bytes, &rules).unwrap().window;
+    push(&mut window, 1002, (90..110).map(|value| ("a".to_owned(), value)));
+    assert_eq!(count(&window.seal(Tick(1005), |_, _| true), 0, &GroupKey::new(["a"])), Some(110));
+}
