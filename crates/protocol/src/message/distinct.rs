@@ -13,9 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::Tick;
 use crate::stream::{Chunk, Malformed};
 
-/// A list has at most so many keys. A key's place and a hash then fit one number.
-pub(crate) const MAX_LISTED: usize = 1 << (u64::BITS - HASH_BITS);
-
 /// The part of an order that is about one distinct rule. An order that has none for a rule ends the site's stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HashOrder {
@@ -47,7 +44,7 @@ pub(crate) struct Request {
     /// A tick to answer for at once, and for the judged ticks since.
     pub tick: Option<Tick>,
     /// The places of the entries that leave the list, as gaps.
-    dropped: Vec<u64>,
+    dropped: Vec<u128>,
     added: Vec<(GroupKey, Bound)>,
 }
 
@@ -65,8 +62,8 @@ pub(crate) struct Answer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Changes {
     /// The places of the entries that have left.
-    gone: Vec<u64>,
-    new: Vec<u64>,
+    gone: Vec<u128>,
+    new: Vec<u128>,
 }
 
 /// The last answer, which is the same at both ends.
@@ -74,7 +71,7 @@ pub(crate) struct Changes {
 pub(crate) struct Shown {
     list: List,
     /// In order. Each is a key's place in the list, and then a hash.
-    entries: Vec<u64>,
+    entries: Vec<u128>,
 }
 
 impl Request {
@@ -86,8 +83,7 @@ impl Request {
     /// The list that it makes of the last.
     pub fn applied_to(&self, old: &List) -> Result<List, Malformed> {
         let list = List::from(patched(old, &self.dropped, self.added.iter().cloned())?);
-        let is_sound = list.len() <= MAX_LISTED && list.is_sorted_by(|a, b| a.0 < b.0);
-        is_sound.then_some(list).ok_or(Malformed)
+        list.is_sorted_by(|a, b| a.0 < b.0).then_some(list).ok_or(Malformed)
     }
 }
 
@@ -99,8 +95,8 @@ impl Shown {
     /// Goes on under another list, with the hashes that both let pass.
     pub fn follow(&mut self, list: List) {
         if list != self.list {
-            let kept = |(place, (key, bound)): (u64, &(GroupKey, Bound))| {
-                self.hashes_of(key, *bound).map(move |hash| place << HASH_BITS | hash)
+            let kept = |(place, (key, bound)): (u128, &(GroupKey, Bound))| {
+                self.hashes_of(key, *bound).map(move |hash| place << HASH_BITS | u128::from(hash))
             };
             self.entries = (0..).zip(list.iter()).flat_map(kept).collect();
         }
@@ -108,20 +104,21 @@ impl Shown {
     }
 
     /// A key's hashes below a bound, in order.
+    #[expect(clippy::cast_possible_truncation, reason = "a hash fits")]
     pub fn hashes_of(&self, key: &GroupKey, bound: Bound) -> impl Iterator<Item = u64> + use<'_> {
-        let place = self.list.binary_search_by(|(it, _)| it.cmp(key)).map_or(u64::MAX, |place| place as u64);
+        let place =
+            self.list.binary_search_by(|(it, _)| it.cmp(key)).map_or(u128::MAX, |place| place as u128);
         let own = &self.entries[self.entries.partition_point(|entry| entry >> HASH_BITS < place)..];
         let own = own.iter().take_while(move |entry| *entry >> HASH_BITS == place);
-        own.map(|entry| entry % HASH_END).take_while(move |hash| *hash < bound.0)
+        own.map(|entry| (entry % u128::from(HASH_END)) as u64).take_while(move |hash| *hash < bound.0)
     }
 
     /// Takes on the hashes that `read` appends for each key, in order, and says how they differ.
     pub fn show(&mut self, mut read: impl FnMut(&GroupKey, Bound, &mut Vec<u64>)) -> Changes {
-        let mut entries = Vec::with_capacity(self.entries.len());
-        for (place, (key, bound)) in (0_u64..).zip(self.list.iter()) {
-            let first = entries.len();
-            read(key, *bound, &mut entries);
-            entries[first..].iter_mut().for_each(|hash| *hash |= place << HASH_BITS);
+        let (mut entries, mut hashes) = (Vec::with_capacity(self.entries.len()), Vec::new());
+        for (place, (key, bound)) in (0_u128..).zip(self.list.iter()) {
+            read(key, *bound, &mut hashes);
+            entries.extend(hashes.drain(..).map(|hash| place << HASH_BITS | u128::from(hash)));
         }
         let (gone, new) = differences(&self.entries, &entries);
         self.entries = entries;
@@ -138,7 +135,7 @@ impl Shown {
 }
 
 /// Of two lists in order: the places of what only the first has, as gaps, and what only the second has.
-fn differences<T: Ord + Clone>(old: &[T], new: &[T]) -> (Vec<u64>, Vec<T>) {
+fn differences<T: Ord + Clone>(old: &[T], new: &[T]) -> (Vec<u128>, Vec<T>) {
     let (mut gone, mut added) = (Vec::new(), Vec::new());
     for pair in (0..).zip(old).merge_join_by(new, |(_, old), new| old.cmp(new)) {
         match pair {
@@ -153,7 +150,7 @@ fn differences<T: Ord + Clone>(old: &[T], new: &[T]) -> (Vec<u64>, Vec<T>) {
 /// The reverse.
 fn patched<T: Ord + Clone>(
     old: &[T],
-    gone: &[u64],
+    gone: &[u128],
     added: impl Iterator<Item = T>,
 ) -> Result<Vec<T>, Malformed> {
     let mut gone = from_gaps(gone).peekable();
@@ -163,14 +160,14 @@ fn patched<T: Ord + Clone>(
 }
 
 /// Rising numbers take fewer bytes as the steps between them.
-fn gaps(mut numbers: Vec<u64>) -> Vec<u64> {
+fn gaps(mut numbers: Vec<u128>) -> Vec<u128> {
     let mut last = 0;
     numbers.iter_mut().for_each(|number| *number -= std::mem::replace(&mut last, *number));
     numbers
 }
 
-fn from_gaps(gaps: &[u64]) -> impl Iterator<Item = u64> {
-    gaps.iter().scan(0_u64, |number, gap| {
+fn from_gaps(gaps: &[u128]) -> impl Iterator<Item = u128> {
+    gaps.iter().scan(0_u128, |number, gap| {
         *number = number.wrapping_add(*gap);
         Some(*number)
     })

@@ -31,9 +31,25 @@ fn check_warns_of_more_keys_than_a_rule_has_room_for() {
 }
 
 #[test]
+fn check_warns_of_a_distinct_limit_that_is_too_small_for_silence_or_too_large_to_go_without_a_secret() {
+    let warnings = |top: &str, limit: u32| {
+        let rule = format!("[[rule]]\nname = 'r'\nvalue = 'distinct(c)'\nabove = {limit}");
+        let (passed, said) = on_text("check", &format!("{top}\nfields.c.type = 'string'\n{rule}"));
+        assert!(passed, "{said}");
+        ["sites cannot stay silent", "set `distinct_secret`"].map(|words| said.contains(words))
+    };
+    assert_eq!([warnings("", 1599), warnings("", 1600)], [[true, false], [false, false]]);
+    assert_eq!(
+        [warnings("", 16_385), warnings("distinct_secret = 's'", 16_385)],
+        [[false, true], [false, false]]
+    );
+}
+
+#[test]
 fn the_examples_pass_their_own_cases() {
     let (passed, said) = rules(&[
         "test",
+        &format!("{EXAMPLES}/botnet.test.toml"),
         &format!("{EXAMPLES}/cdn.test.toml"),
         &format!("{EXAMPLES}/kestrel.test.toml"),
         &format!("{EXAMPLES}/tiers.test.toml"),

@@ -92,10 +92,8 @@ impl Unions {
                 // Sites that have one value between them share none.
                 Finding::Exact(sums, _) if sums[COUNT_SUM] > 1 => {
                     let key = key(*slot).cloned().unwrap_or_else(|| GroupKey::new([""]));
-                    match self.wanted.want(&key, total_in(sums), now.tick()) {
-                        true => totals.push((place, key)),
-                        false => *finding = Finding::Open,
-                    }
+                    self.wanted.want(&key, total_in(sums), now.tick());
+                    totals.push((place, key));
                 }
                 Finding::Proved { across: true } => *finding = Finding::Open,
                 _ => {}

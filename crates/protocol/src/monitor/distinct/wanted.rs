@@ -7,7 +7,6 @@ use safezone_rules::distinct::Bound;
 
 use super::line::Edition;
 use crate::Tick;
-use crate::message::distinct::MAX_LISTED;
 
 #[derive(Clone, Copy, Debug)]
 struct Entry {
@@ -26,18 +25,16 @@ pub(super) struct Wanted {
 }
 
 impl Wanted {
-    /// A round needs a key, for which the sites' counts add up to `total`. False if there is no room for it.
-    pub fn want(&mut self, key: &GroupKey, total: u64, now: Tick) -> bool {
+    /// A round needs a key, for which the sites' counts add up to `total`.
+    pub fn want(&mut self, key: &GroupKey, total: u64, now: Tick) {
         let known = self.keys.get_mut(key).map(|entry| {
             entry.used = now;
             entry.bound
         });
-        let has_room = known.is_some() || self.keys.len() < MAX_LISTED;
-        if has_room && known.is_none_or(|bound| bound.is_too_narrow_for(total)) {
+        if known.is_none_or(|bound| bound.is_too_narrow_for(total)) {
             self.keys.insert(key.clone(), Entry { bound: Bound(0), since: 0, used: now });
             self.set_bound(key, Bound::for_count(total));
         }
-        has_room
     }
 
     pub fn bound_of(&self, key: &GroupKey) -> Bound {
@@ -60,7 +57,7 @@ impl Wanted {
     /// list changes anyway, or some key has not been needed since `long_ago`.
     pub fn forget(&mut self, recently: Tick, long_ago: Tick) {
         let before = self.keys.len();
-        if self.has_changed || before == MAX_LISTED || self.keys.values().any(|entry| entry.used < long_ago) {
+        if self.has_changed || self.keys.values().any(|entry| entry.used < long_ago) {
             self.keys.retain(|_, entry| entry.used >= recently);
         }
         self.has_changed |= self.keys.len() < before;
