@@ -168,8 +168,11 @@ impl Counted {
             match changes.iter().rfind(|it| it.at_ms <= due_ms).filter(|it| it.status != State::Safe) {
                 Some(change) => verdict.alert_delays_ms.extend(change.at_ms.checked_sub(from_ms)),
                 None => verdict.late.push(format!(
-                    "AlertInTime: {} {:?} is across from tick {}",
-                    rule.name, key.name, first.0
+                    "AlertInTime: {} {:?} is across from tick {}, and next changed at {:?} ms",
+                    rule.name,
+                    key.name,
+                    first.0,
+                    changes.iter().map(|it| it.at_ms).find(|ms| *ms > due_ms)
                 )),
             }
         }

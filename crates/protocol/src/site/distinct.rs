@@ -45,6 +45,8 @@ struct Sender {
     answered: Option<Tick>,
     /// Whether the other end is waiting for a report.
     is_due: bool,
+    /// Whether that has sent what does not fit this stream, as when it has had an earlier one with the same id.
+    is_broken: bool,
 }
 
 impl HashStreams {
@@ -60,11 +62,23 @@ impl HashStreams {
                     Sender { id: section.stream, start: self.starts - 1, ..Sender::default() }
                 });
             (sender.asker, sender.ordered, sender.window) = (asker, now, section.window);
-            ordered.extend(sender.take(&section.chunk).ok().map(|()| (name, sender)));
+            sender.take(&section.chunk);
+            ordered.insert(name, sender);
         }
         // A candidate ends no stream but its own, and a leader those of earlier leaders too.
         self.streams.retain(|(of, _), it| *of != order.leader && (asker.is_some() || it.asker.is_some()));
         self.streams.append(&mut ordered);
+    }
+
+    /// The same for a leader's order that a later one has overtaken. It neither starts nor ends a stream.
+    pub fn handle_overtaken(&mut self, rules: &RuleSet, order: &Order) {
+        for (index, section) in &order.hashes {
+            let sender = rules
+                .rules()
+                .get(*index)
+                .and_then(|it| self.streams.get_mut(&(order.leader, it.fingerprint)));
+            sender.into_iter().filter(|it| it.id == section.stream).for_each(|it| it.take(&section.chunk));
+        }
     }
 
     /// Writes every answer that the history allows.
@@ -96,7 +110,9 @@ impl HashStreams {
         let section = |((_, fingerprint), it): (&(CoordinatorId, u64), &mut Sender)| {
             (it.asker == asker).then_some(())?;
             (std::mem::take(&mut it.is_due) || complete || it.stream.has_news(it.window)).then_some(())?;
-            let chunk = it.stream.chunk(it.window, most, complete);
+            let mut chunk = it.stream.chunk(it.window, most, complete);
+            // No stream is that long, so the leader gives this one up too.
+            chunk.received = if it.is_broken { u64::MAX } else { chunk.received };
             Some((index_of(rules, *fingerprint)?, HashReport { stream: it.id, start: it.start, chunk }))
         };
         self.streams.iter_mut().filter_map(section).collect()
@@ -111,7 +127,12 @@ fn index_of(rules: &RuleSet, fingerprint: u64) -> Option<RuleIndex> {
 type Source<'a> = (RuleIndex, &'a Rule, &'a History);
 
 impl Sender {
-    fn take(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
+    fn take(&mut self, chunk: &Chunk) {
+        self.is_broken = self.is_broken || self.read(chunk).is_err();
+        self.is_due |= self.is_broken;
+    }
+
+    fn read(&mut self, chunk: &Chunk) -> Result<(), Malformed> {
         self.stream.take(chunk)?;
         while let Some(frame) = self.stream.read()? {
             self.requests.push_back(decode(&frame)?);

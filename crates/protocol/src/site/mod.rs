@@ -393,13 +393,12 @@ impl Site {
                     self.run_plan();
                 }
                 self.ledgers.handle_order(None, &self.plan.rules, order);
+                self.hashes.handle_order(None, &self.plan.rules, order, now.tick());
             } else {
                 self.ledgers.handle_overtaken(&self.plan.rules, order);
+                self.hashes.handle_overtaken(&self.plan.rules, order);
             }
-            if order.version >= self.plan.version || !order.hashes.is_empty() {
-                self.hashes.handle_order(None, &self.plan.rules, order, now.tick());
-                self.hashes.advance(&self.plan, &self.history);
-            }
+            self.hashes.advance(&self.plan, &self.history);
             self.advance_streams(now);
             self.plan.adopt(order, self.history.latest().map_or(Tick(0), |sealed| sealed.tick));
             self.note_asks(now, order, None);
