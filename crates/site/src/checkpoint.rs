@@ -124,35 +124,35 @@ impl Checkpoint {
         let (content, crc) = bytes.split_last_chunk().context("it is cut short")?;
         ensure!(crc32fast::hash(content) == u32::from_le_bytes(*crc), "it is damaged");
         if let Some(body) = content.strip_prefix(FORMAT_2_MAGIC) {
-            return Self::decode_body(body, known, |window: Format2Window| window.migrate(known));
+            return Self::decode_body(body, known, |window: Format2Window, _| window.migrate(known));
         }
         if let Some(body) = content.strip_prefix(FORMAT_3_MAGIC) {
-            return Self::decode_body(body, known, |window: Format3Window| Some(window.into()));
+            return Self::decode_body(body, known, |window: Format3Window, _| Some(window.into()));
         }
         if let Some(body) = content.strip_prefix(FORMAT_4_MAGIC) {
-            return Self::decode_body(body, known, Some);
+            return Self::decode_body(body, known, |window, _| Some(window));
         }
         let rest = content.strip_prefix(MAGIC).context("another release wrote it in another format")?;
         let (totals, body): (Vec<SavedTotals>, _) =
             postcard::take_from_bytes(rest).context("it is malformed")?;
-        Self::decode_body(body, known, |mut window: SavedWindow| {
+        Self::decode_body(body, known, |mut window: SavedWindow, sets| {
+            if !sets.is_empty() {
+                window.distinct = postcard::from_bytes(sets).ok()?;
+            }
             window.totals().zip(totals).for_each(|(place, totals)| *place = totals);
             Some(window)
         })
     }
 
+    /// `migrate` also gets the bytes that follow the body.
     fn decode_body<Saved: DeserializeOwned>(
         body: &[u8],
         known: &Arc<RuleSet>,
-        migrate: impl FnOnce(Saved) -> Option<SavedWindow>,
+        migrate: impl FnOnce(Saved, &[u8]) -> Option<SavedWindow>,
     ) -> anyhow::Result<Self> {
         let (Body { log, segments, keys, window }, rest) =
             postcard::take_from_bytes(body).context("it is malformed")?;
-        let mut window = migrate(window);
-        if let Some(window) = window.as_mut().filter(|_| !rest.is_empty()) {
-            window.distinct = postcard::from_bytes(rest).context("it is malformed")?;
-        }
-        let window = window.and_then(|window| Window::restore(window, known, log));
+        let window = migrate(window, rest).and_then(|window| Window::restore(window, known, log));
         let window = window.context("this release keeps other sums for its rules")?;
         Ok(Self { window, keys, segments })
     }

@@ -109,8 +109,10 @@ impl Values<'_> {
     ) -> Option<Vec<Sums>> {
         let none = vec![0; self.case.oracle.rule.windows.len()];
         let Held::Sight(sight, Some(departure)) = held else { return Some(vec![none]) };
-        // Nothing stands in for the distinct count of a site that is away.
-        if self.case.oracle.rule.is_distinct() && sight.is_away() {
+        // The distinct count of a site that is away stands in for it only under an incident.
+        let may_be_unused =
+            self.case.oracle.rule.is_distinct() && sight.is_away() && !matches!(standing, Standing::Open(_));
+        if may_be_unused && matches!(standing, Standing::Calm) {
             return Some(Vec::from_iter(may_be_none.then_some(none)));
         }
         let words = self.words(alert, look, departure)?;
@@ -120,8 +122,9 @@ impl Values<'_> {
             KeyWord::Unknown => words.all.iter().take(most_words).cloned().collect(),
         };
         let possible = Vec::from_iter(self.key_words(alert, departure, look).into_iter().flat_map(of_kind));
-        let mut fills =
-            Vec::from_iter((may_be_none && self.may_lack_word(alert, departure, look)).then_some(none));
+        let mut fills = Vec::from_iter(
+            (may_be_none && (may_be_unused || self.may_lack_word(alert, departure, look))).then_some(none),
+        );
         for weights in self.weights(alert, site, (sight, departure), look, standing) {
             fills.extend(possible.iter().map(|word| self.part_of(word, &weights)));
         }
@@ -182,9 +185,6 @@ impl Values<'_> {
 
     /// Whether a leader may have no sums of a site that has left. It has none of most keys, and a takeover or an edit may lose any.
     pub(super) fn may_lack_word(&self, alert: &Alert, departure: &Departure, look: &Look) -> bool {
-        if self.case.oracle.rule.is_distinct() {
-            return true;
-        }
         if alert.is_key {
             return self.key_words(alert, departure, look).iter().any(|it| !matches!(it, KeyWord::Sums(_)));
         }

@@ -182,6 +182,8 @@ impl<'a> Values<'a> {
             let weights = absent.weights(self.run, has_run_out);
             let most = weights.iter().copied().fold(0.0, f64::max);
             match *word {
+                // Others may have the same values as a missing site. So its count may keep an incident open, and no more.
+                _ if self.rule.is_distinct() && absent.is_missing && track.incident.is_none() => {}
                 Word::Sums(_) if self.lacks_its_past(absent) => {}
                 Word::Sums(_) if is_low && self.have_others_halved(absent, &others) => {}
                 Word::Sums(word) => add_scaled(self.rule, &mut sums, word, weights.iter().copied()),
@@ -336,10 +338,8 @@ impl<'a> Values<'a> {
 
     /// Sums with a hole may have a floor beside them, which fills it.
     fn words_of(&self, absent: &'a Absent<'a>) -> impl Iterator<Item = Word<'a>> + use<'a> {
-        // Others may have the same values as a missing site, so its distinct count does not add to theirs.
-        let word = absent.word.filter(|_| !(absent.is_missing && self.rule.is_distinct()));
-        let sums = word.and_then(|it| it.sums.get(self.key));
-        let floor = word.and_then(|it| it.floor_of(self.key)).filter(|it| sums.is_none() || *it > 0.0);
+        let sums = absent.word.and_then(|it| it.sums.get(self.key));
+        let floor = absent.word.and_then(|it| it.floor_of(self.key)).filter(|it| sums.is_none() || *it > 0.0);
         sums.map(Word::Sums).into_iter().chain(floor.map(Word::Floor))
     }
 

@@ -6,6 +6,7 @@
 mod saved;
 mod set;
 mod sets;
+mod waiting;
 
 use std::sync::{Arc, Mutex};
 
@@ -17,7 +18,7 @@ pub use self::saved::SavedDistinct;
 use self::sets::{KeySets, Room};
 use super::keyed::budget;
 use super::lookback::round_up;
-use super::{Lookback, Stamp, UnseenGaps};
+use super::{Lookback, Reserves, Stamp, UnseenGaps};
 use crate::lock;
 
 /// A sealed tick can be read for this long, which covers a round that is late and the ticks that a wait may hang on…
@@ -118,7 +119,7 @@ impl Distinct {
     }
 
     /// Gives a tick its distinct counts, and the sets behind them.
-    pub fn seal(&mut self, sealed: &mut SealedTick) {
+    pub fn seal(&mut self, sealed: &mut SealedTick, reserves: &Reserves) {
         for entry in &mut self.0 {
             let (rule, tick) = (&sealed.rules.rules()[entry.index], sealed.tick);
             if !rule.is_keyed() {
@@ -126,6 +127,9 @@ impl Distinct {
                 sets.seal(tick, entry.kept_ticks, |_, _| {});
                 sealed.sums[rule.range.start + COUNT_SUM] = sets.count_of(&[]).into();
             } else if let Some((_, table)) = sealed.groups.iter_mut().find(|(rule, _)| *rule == entry.index) {
+                let named = reserves.0.get(&(rule.name.clone(), rule.is_incoming));
+                let named = named.into_iter().flat_map(|keys| keys.iter()).map(|key| key.as_bytes());
+                entry.sets.lock().admit_named(named, tick, entry.room);
                 *table = entry.count_groups(table, tick).into();
             } else {
                 continue;

@@ -9,6 +9,7 @@ use super::sets::KeySets;
 use super::{Distinct, Entry, Shared};
 use crate::varint;
 use crate::window::UnseenGaps;
+use crate::window::keyed::turned_away::TurnedAway;
 use crate::window::saved_parts::MAX_COUNT;
 
 /// The sets of a window's distinct rules, in order.
@@ -20,7 +21,7 @@ struct SavedEntry {
     fill_until: Option<Tick>,
     gaps: UnseenGaps,
     whole_from: Tick,
-    refused: Vec<Tick>,
+    refused: TurnedAway,
     /// For each key: its text, the tick from which it is whole, and its hashes. Each of those is followed by the ticks
     /// that it stays for.
     sets: Vec<u8>,
@@ -47,7 +48,7 @@ impl Distinct {
                 varint::put(&mut sets, set.whole_from.0);
                 varint::put_bytes(&mut sets, &hashes);
             }
-            let (whole_from, refused) = (all.whole_from, all.refused.to_vec());
+            let (whole_from, refused) = (all.whole_from, all.refused.clone());
             SavedEntry { fill_until: entry.fill_until, gaps: entry.gaps.clone(), whole_from, refused, sets }
         };
         SavedDistinct(self.0.iter().map(saved).collect())
@@ -63,10 +64,9 @@ impl Distinct {
         let mut all = Self::new(rules);
         (all.0.len() == saved.len()).then_some(())?;
         for (entry, saved) in all.0.iter_mut().zip(saved) {
-            (saved.fill_until.is_none_or(|until| until == from) && KeySets::fits_refused(&saved.refused))
-                .then_some(())?;
+            saved.fill_until.is_none_or(|until| until == from).then_some(())?;
             let mut sets = restore_sets(&saved.sets, tick)?;
-            (sets.whole_from, sets.refused) = (saved.whole_from, saved.refused.into());
+            (sets.whole_from, sets.refused) = (saved.whole_from, saved.refused);
             (entry.sets, entry.fill_until, entry.gaps) = (Shared::new(sets), saved.fill_until, saved.gaps);
         }
         Some(all)

@@ -3,16 +3,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use safezone_protocol::{Dictionary, KeySet, Tick};
+use safezone_protocol::{Bounds, Dictionary, Tick};
 use safezone_rules::distinct::{Bound, Sightings};
 
 use super::set::{Readable, Set};
+use super::waiting::{Waiter, Waiting};
+use crate::window::keyed::turned_away::TurnedAway;
 
 /// What a key takes beside its text and its entries.
 const KEY_BYTES: usize = 128;
 
-/// Keys that have found no room share so many places, by their hashes.
-const REFUSED_PLACES: usize = 1 << 20;
+/// The keys that wait for a set may take this part of the room on top of it, up to so many bytes.
+const WAITING_PART: usize = 4;
+const MOST_WAITING_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct KeySets {
@@ -24,8 +27,10 @@ pub(super) struct KeySets {
     /// The sealed ticks that it has counted and can still be read at, in order.
     readable: VecDeque<Tick>,
     entry_bytes: usize,
-    /// For each place, the first tick whose window holds no record of a key that was given no set. It is empty if that is past.
-    pub refused: Arc<Vec<Tick>>,
+    /// The keys that have had records and no set.
+    pub refused: TurnedAway,
+    /// A checkpoint lacks it.
+    waiting: Waiting,
     /// The first tick at which no key lacks a record.
     pub whole_from: Tick,
 }
@@ -40,26 +45,66 @@ pub(super) struct Room {
 impl KeySets {
     /// Adds records that are in the window from `now` until a later tick.
     ///
-    /// New keys may take half of the room, so that a flood of them leaves the others theirs. Once it is all taken, only sets
-    /// that are smaller than an equal part of that half still grow.
+    /// New keys may take half of the room, so that a flood of them leaves the others theirs. Beyond that a key waits until it
+    /// has shown that it is busy, or the leader names it. Once all of the room is taken, only sets that are smaller than an
+    /// equal part of that half still grow.
     pub fn add(&mut self, sightings: &Sightings, (now, until): (Tick, Tick), room: Room) {
         let keys = Vec::from_iter(sightings.keys());
-        let known = self.keys.find_all(&keys);
-        let mut id_of = |(key, known): (&[u8], Option<u32>)| match known {
-            Some(id) => Some(id as usize),
-            // The table of groups says that it leaves such keys out.
-            None if key.len() > room.key_bytes => None,
-            None if self.bytes() <= room.bytes / 2 => Some(self.admit(key)),
-            None => self.keys.find(key).or_else(|| self.refuse(key, until)),
-        };
-        let ids = Vec::from_iter(keys.into_iter().zip(known).map(&mut id_of));
+        let mut ids = Vec::from_iter(self.keys.find_all(&keys).into_iter().map(|id| Some(id? as usize)));
         let is_full = self.bytes() > room.bytes;
         let most_bytes = if is_full { room.bytes / 2 / self.keys.keys().max(1) } else { usize::MAX };
-        for (id, hash) in sightings.hashes().iter().filter_map(|(row, hash)| Some((ids[*row]?, *hash))) {
+        // The table of groups says that it leaves out the keys that are too long.
+        for &(row, hash) in sightings.hashes().iter().filter(|(row, _)| keys[*row].len() <= room.key_bytes) {
+            ids[row] = ids[row].or_else(|| self.let_in(keys[row], (hash, until), now, room));
+            let Some(id) = ids[row] else { continue };
             self.change(id, |set, readable| match set.bytes() < most_bytes {
                 true => set.add(hash, until, now, readable),
                 false => set.whole_from = set.whole_from.max(until),
             });
+        }
+    }
+
+    /// The id of a key that has one more value, unless it must wait with that.
+    fn let_in(&mut self, key: &[u8], (hash, until): (u64, Tick), now: Tick, room: Room) -> Option<usize> {
+        let waiter = self.waiting.take(key);
+        if waiter.is_none() && (self.bytes() <= room.bytes / 2 || self.keys.find(key).is_some()) {
+            return Some(self.admit(key));
+        }
+        let mut waiter =
+            waiter.unwrap_or_else(|| Waiter { whole_from: self.refused.whole_from(key), hashes: Vec::new() });
+        waiter.hashes.retain(|(_, until)| *until > now);
+        waiter.add(hash, until);
+        let is_busy = waiter.hashes.len() as u64 >= Bounds::BUSY_RECORDS;
+        if self.bytes() <= room.bytes / 4 * if is_busy { 3 } else { 2 } {
+            return Some(self.admit_waiter(key, waiter, now));
+        }
+        self.refused.add(key, now, until);
+        self.whole_from = self.whole_from.max(until);
+        // With more values than this it would hold up the site.
+        if (waiter.hashes.len() as u64) < 4 * Bounds::BUSY_RECORDS {
+            self.waiting.put(key, waiter, (room.bytes / WAITING_PART).min(MOST_WAITING_BYTES));
+        }
+        None
+    }
+
+    fn admit_waiter(&mut self, key: &[u8], Waiter { whole_from, hashes }: Waiter, now: Tick) -> usize {
+        let id = self.admit(key);
+        self.change(id, |set, readable| {
+            set.whole_from = whole_from;
+            hashes.into_iter().for_each(|(hash, until)| set.add(hash, until, now, readable));
+        });
+        id
+    }
+
+    /// Gives a set to each of these keys that is waiting for one. Call it before `tick` is sealed.
+    pub fn admit_named<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>, tick: Tick, room: Room) {
+        let has_waiters = tick < self.whole_from;
+        for key in keys.take_while(|_| has_waiters) {
+            if self.bytes() <= room.bytes
+                && let Some(waiter) = self.waiting.take(key)
+            {
+                self.admit_waiter(key, waiter, tick);
+            }
         }
     }
 
@@ -71,22 +116,10 @@ impl KeySets {
             self.counts.resize(id + 1, (0, Tick(u64::MAX)));
         }
         if self.sets[id].is_none() {
-            let whole_from = self.refused_until(key);
+            let whole_from = self.refused.whole_from(key);
             self.change(id, |set, _| set.whole_from = whole_from);
         }
         id
-    }
-
-    fn refuse(&mut self, key: &[u8], until: Tick) -> Option<usize> {
-        let refused = Arc::make_mut(&mut self.refused);
-        refused.resize(REFUSED_PLACES, Tick(0));
-        refused[place_of(key)] = refused[place_of(key)].max(until);
-        self.whole_from = self.whole_from.max(until);
-        None
-    }
-
-    fn refused_until(&self, key: &[u8]) -> Tick {
-        self.refused.get(place_of(key)).copied().unwrap_or_default()
     }
 
     #[inline]
@@ -121,8 +154,9 @@ impl KeySets {
             }
         }
         self.readable.push_back(tick);
-        if self.whole_from <= tick && !self.refused.is_empty() {
-            self.refused = Arc::default();
+        self.refused.forget(tick);
+        if self.whole_from <= tick {
+            self.waiting = Waiting::default();
         }
     }
 
@@ -133,7 +167,7 @@ impl KeySets {
 
     /// Whether a key may lack a record of the window at `tick`.
     pub fn may_lack(&self, key: &[u8], tick: Tick) -> bool {
-        tick < self.set_of(key).map_or_else(|| self.refused_until(key), |set| set.whole_from)
+        tick < self.set_of(key).map_or_else(|| self.refused.whole_from(key), |set| set.whole_from)
     }
 
     pub fn has(&self, tick: Tick) -> bool {
@@ -176,18 +210,17 @@ impl KeySets {
 
     /// Takes in the sets of the records that came after its own. It has sealed no tick.
     pub fn append(&mut self, newer: &Self, now: Tick) {
-        if !newer.refused.is_empty() {
+        if now < newer.whole_from {
             let lacking = Vec::from_iter(
                 self.iter().filter(|(key, _)| newer.set_of(key).is_none()).map(|it| it.0.to_vec()),
             );
-            lacking.iter().for_each(|key| self.put(key, newer.refused_until(key), std::iter::empty(), now));
+            lacking
+                .iter()
+                .for_each(|key| self.put(key, newer.refused.whole_from(key), std::iter::empty(), now));
         }
         newer.iter().for_each(|(key, set)| self.put(key, set.whole_from, set.remaining(now), now));
-        if !newer.refused.is_empty() {
-            let refused = Arc::make_mut(&mut self.refused);
-            refused.resize(REFUSED_PLACES, Tick(0));
-            refused.iter_mut().zip(&*newer.refused).for_each(|(ours, theirs)| *ours = (*ours).max(*theirs));
-        }
+        self.refused.merge(&newer.refused);
+        self.waiting = Waiting::default();
         self.whole_from = self.whole_from.max(newer.whole_from);
     }
 
@@ -195,13 +228,4 @@ impl KeySets {
     pub fn bytes(&self) -> usize {
         self.entry_bytes + self.keys.key_bytes() + KEY_BYTES * self.keys.keys()
     }
-
-    /// Whether [`Self::refused`] could be this.
-    pub fn fits_refused(refused: &[Tick]) -> bool {
-        [0, REFUSED_PLACES].contains(&refused.len())
-    }
-}
-
-fn place_of(key: &[u8]) -> usize {
-    KeySet::hash(key) as usize % REFUSED_PLACES
 }

@@ -178,3 +178,21 @@ fn a_checkpoint_has_the_sets() {
     push(&mut window, 1002, (90..110).map(|value| ("a".to_owned(), value)));
     assert_eq!(count(&window.seal(Tick(1005), |_, _| true), 0, &GroupKey::new(["a"])), Some(110));
 }
+
+#[test]
+fn after_a_flood_of_keys_a_busy_or_named_one_still_gets_a_set_with_all_its_values() {
+    keyed::budget::MAX_BYTES_OF_TEST.set(Some(8 << 20));
+    let mut window = Window::new(rules(&[("distinct(x)", 600, BY_KEY)]), LogId(1));
+    let of =
+        |key: &'static str, values: std::ops::Range<i64>| values.map(move |value| (key.to_owned(), value));
+    push(&mut window, 1001, (0..60_000).map(|nth| (format!("junk-{nth}"), 1)));
+    push(&mut window, 1002, of("busy", 0..10).chain(of("named", 0..3)).chain(of("thin", 0..3)));
+    push(&mut window, 1003, of("busy", 5..150));
+    let counts = |window: &mut Window, tick| {
+        let sealed = window.seal(Tick(tick), |_, _| true);
+        ["busy", "named", "thin"].map(|key| count(&sealed, 0, &GroupKey::new([key])))
+    };
+    assert_eq!(counts(&mut window, 1005), [Some(150), None, None]);
+    window.reserve(window.rules().rules()[0].fingerprint, [GroupKey::new(["named"])].into());
+    assert_eq!(counts(&mut window, 1010), [Some(150), Some(3), None]);
+}
