@@ -117,6 +117,13 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
     let freshness = freshness::check(&file).map_err(|m| vec![m])?;
     file.weight_field.iter().try_for_each(fields::check_path).map_err(|m| vec![m])?;
 
+    if let Some(text) = file.distinct_secret.as_ref().filter(|text| text.get_ref().is_empty()) {
+        return Err(vec![Mistake::new(
+            &text.span(),
+            "the secret is empty",
+            "make one, as with `openssl rand -hex 16`",
+        )]);
+    }
     let mut compiled = Rules::new(source, &fields, window_ticks, dialect)
         .with_lease(lease_ms)
         .with_unseen_for(unseen_for_ms)

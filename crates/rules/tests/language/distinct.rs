@@ -35,4 +35,8 @@ fn a_secret_changes_the_sums_of_a_distinct_rule_and_of_no_other() {
     };
     let (without, with) = (fingerprints(""), fingerprints("distinct_secret = 'of this fleet'"));
     assert!(without[0] != with[0] && without[1] == with[1]);
+    assert!(
+        RuleSet::parse("distinct_secret = ''")
+            .is_err_and(|error| error.to_string().contains("secret is empty"))
+    );
 }

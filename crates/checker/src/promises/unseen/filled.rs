@@ -109,12 +109,6 @@ impl Values<'_> {
     ) -> Option<Vec<Sums>> {
         let none = vec![0; self.case.oracle.rule.windows.len()];
         let Held::Sight(sight, Some(departure)) = held else { return Some(vec![none]) };
-        // The distinct count of a site that is away stands in for it only under an incident.
-        let may_be_unused =
-            self.case.oracle.rule.is_distinct() && sight.is_away() && !matches!(standing, Standing::Open(_));
-        if may_be_unused && matches!(standing, Standing::Calm) {
-            return Some(Vec::from_iter(may_be_none.then_some(none)));
-        }
         let words = self.words(alert, look, departure)?;
         let of_kind = |kind: KeyWord| match kind {
             KeyWord::Nothing => Vec::new(),
@@ -122,9 +116,8 @@ impl Values<'_> {
             KeyWord::Unknown => words.all.iter().take(most_words).cloned().collect(),
         };
         let possible = Vec::from_iter(self.key_words(alert, departure, look).into_iter().flat_map(of_kind));
-        let mut fills = Vec::from_iter(
-            (may_be_none && (may_be_unused || self.may_lack_word(alert, departure, look))).then_some(none),
-        );
+        let mut fills =
+            Vec::from_iter((may_be_none && self.may_lack_word(alert, departure, look)).then_some(none));
         for weights in self.weights(alert, site, (sight, departure), look, standing) {
             fills.extend(possible.iter().map(|word| self.part_of(word, &weights)));
         }
@@ -174,6 +167,7 @@ impl Values<'_> {
 
     /// Some sums, each times its weight. A statistic of records takes a whole number of them.
     fn part_of(&self, sums: &[i128], weights: &[f64]) -> Sums {
+        // A last word has only the count of a site's values, so that adds to the count of the others'.
         let counted = self.case.oracle.rule.is_distinct().then(|| distinct::without_values(sums));
         let sums = counted.as_deref().unwrap_or(sums);
         let condition = Condition { min_records: 0, ..self.case.oracle.rule.condition.clone() };

@@ -182,8 +182,6 @@ impl<'a> Values<'a> {
             let weights = absent.weights(self.run, has_run_out);
             let most = weights.iter().copied().fold(0.0, f64::max);
             match *word {
-                // Others may have the same values as a missing site. So its count may keep an incident open, and no more.
-                _ if self.rule.is_distinct() && absent.is_missing && track.incident.is_none() => {}
                 Word::Sums(_) if self.lacks_its_past(absent) => {}
                 Word::Sums(_) if is_low && self.have_others_halved(absent, &others) => {}
                 Word::Sums(word) => add_scaled(self.rule, &mut sums, word, weights.iter().copied()),

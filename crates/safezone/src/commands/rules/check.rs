@@ -120,7 +120,7 @@ fn doubts_about_distinct(rules: &RuleSet, rule: &Rule, sites: u32) -> impl Itera
             "has a limit under twice the number of sites ({sites}, see --sites), so sites cannot stay silent: it stays exact, and costs what it does at its busiest"
         )),
         (may_be_large && !rules.has_distinct_secret()).then(|| format!(
-            "estimates counts of over {EXACT} from a sample, which an attacker who reads our source can stay out of; set `distinct_secret` to a random text"
+            "estimates counts of over {EXACT} from a sample, which anybody can work out and stay out of; set `distinct_secret` to a random text"
         )),
     ];
     doubts.into_iter().flatten()
