@@ -36,7 +36,7 @@ Older entries use the names that the code had then:
 | [a third fewer bytes](ledger-bytes.md) | Five steps, withheld ids and rules in step; what each mechanism gains alone, and what is still missed |
 | [every kind of keyed rule](kinds-of-rules.md) | Why totals were pushed for good; whole shares, close floors, spare lenders, and what each gains alone |
 | [two messages for a slow round](replies-that-wait.md) | Replies that go with the next heartbeat, where a ledger's bytes go, and shorter reports in a hover |
-| [distinct counts](distinct-counts.md) | Totals as a bound, hashes only beyond it, and the wrong guesses |
+| [distinct counts](distinct-counts.md), [their outside check](outside-check-of-distinct-counts.md) | Totals as a bound, hashes only beyond it, and the wrong guesses |
 | [the leader's cost](leaders-cost.md) | A million keys at 800 sites: the roofline, a book with running totals, rules side by side, and what is still missed |
 | [the leader's cores](leaders-cores.md) | Why a leader that was behind had idle cores and steps of seconds, and how its steps are shared out and fitted to the machine |
 | [a site's statements](statements-at-a-site.md) | The margins of a key, what a site says of them and leaves out, and witnesses against silence |
