@@ -200,12 +200,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Has the alerts take in a round's findings, with the last words of the sites that those lack.
     pub(super) fn judge(&mut self, round: &mut Round, basis: &Basis, scope: &Scope) {
         let (at_hand, gaps) = self.attendance(round, scope);
+        let slots = Vec::from_iter(round.findings.iter().map(|(slot, _)| *slot));
+        let alone = self.parts_alone(&slots);
         let Self { subject, keys, prover, absences, .. } = self;
         let rule = &**subject.names.rule();
-        let slots = Vec::from_iter(round.findings.iter().map(|(slot, _)| *slot));
         let part_of =
             |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
-        let lacks = absences.lacks((rule, scope, round.tick), &at_hand, &gaps, &part_of);
+        let mut lacks = absences.lacks((rule, scope, round.tick), &at_hand, &gaps, &part_of);
+        lacks.alone = alone;
         for (slot, _) in round.findings.iter().filter(|_| rule.has_own_limits()) {
             if !keys.has_alert(*slot) {
                 keys.rules.note(*slot, prover.key(*slot));

@@ -118,6 +118,21 @@ impl Values<'_> {
         let possible = Vec::from_iter(self.key_words(alert, departure, look).into_iter().flat_map(of_kind));
         let mut fills =
             Vec::from_iter((may_be_none && self.may_lack_word(alert, departure, look)).then_some(none));
+        // The others may have had all of its values too.
+        if self.case.oracle.rule.is_distinct() && sight.is_away() {
+            let records =
+                |word: &Sums| (0..word.len()).map(|nth| if nth == 0 { word[0] } else { 0 }).collect();
+            fills.extend(
+                words.all.iter().take(most_words).map(records).chain([vec![
+                    0;
+                    self.case
+                        .oracle
+                        .rule
+                        .windows
+                        .len()
+                ]]),
+            );
+        }
         for weights in self.weights(alert, site, (sight, departure), look, standing) {
             fills.extend(possible.iter().map(|word| self.part_of(word, &weights)));
         }

@@ -1,6 +1,9 @@
 //! One site's stream of hashes, as the leader sees it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+
+use safezone_rules::GroupKey;
+use safezone_rules::distinct::Bound;
 
 use crate::message::Report;
 use crate::message::distinct::{Answer, HashOrder, HashReport, List, Request, Shown, decode, encode};
@@ -61,6 +64,8 @@ pub(super) struct Line {
     /// The last that has been.
     taken: Option<Heading>,
     pub shown: Shown,
+    /// For some keys of that, the part of its values that no other site had at the first round without this one.
+    pub alone: BTreeMap<GroupKey, f64>,
     pub grant: Grant,
     /// When the leader's line last had no room for its bytes, on the steady clock.
     held_up_ms: u64,
@@ -108,6 +113,7 @@ impl Line {
             lists.into_iter().for_each(|list| self.shown.follow(list));
             answer.changes.iter().try_for_each(|changes| self.shown.take(changes))?;
             self.taken = Some(heading);
+            self.alone.clear();
         }
         Ok(())
     }
@@ -135,6 +141,15 @@ impl Line {
             self.request(edition, Some(need.tick));
         }
         Ok(asks)
+    }
+
+    /// A round lacks the site, and the `others` have these hashes of a key below a bound, in order.
+    pub fn note_absence(&mut self, key: &GroupKey, bound: Bound, others: &[u64]) {
+        if self.log().is_some() && !self.alone.contains_key(key) {
+            let own = Vec::from_iter(self.shown.hashes_of(key, bound));
+            let alone = own.iter().filter(|hash| others.binary_search(hash).is_err()).count();
+            self.alone.extend((!own.is_empty()).then(|| (key.clone(), alone as f64 / own.len() as f64)));
+        }
     }
 
     /// Has the site follow an edition from its next answer on. True if that is news.

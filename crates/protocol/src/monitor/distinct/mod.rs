@@ -7,6 +7,7 @@
 mod line;
 mod wanted;
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,7 @@ use super::prover::{Finding, Round, Source};
 use super::{Monitor, Prover, Scope, Slot, Subject};
 use crate::message::Report;
 use crate::message::distinct::{HashOrder, HashReport};
+use crate::message::ledger::KeyId;
 use crate::{Caveat, LogId, Now, Reason, SiteId};
 
 /// A key stays listed for this many rounds after the last that needed it, since one that is near its limit may soon be again.
@@ -159,11 +161,19 @@ impl Unions {
 
     /// Puts values in the place of totals until it has had about `most` hashes. Gives how many it has had.
     fn unite(&mut self, held: &mut Held, scope: &Scope, most: usize) -> usize {
+        let is_in_round = BTreeSet::from_iter(held.sites.iter().map(|(site, _)| *site));
+        let (at_hand, mut away): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            self.lines.iter_mut().partition(|(site, _)| is_in_round.contains(site));
         let (mut lines, round) = (Vec::new(), &mut held.round);
         for &(site, log) in &held.sites {
             let has_its_hashes =
                 |line: &&Line| line.log().is_some() && log.is_none_or(|it| line.log() == Some(it));
-            match self.lines.get(&site).filter(|_| is_present(site, scope)).filter(has_its_hashes) {
+            match at_hand
+                .get(&site)
+                .map(|line| &**line)
+                .filter(|_| is_present(site, scope))
+                .filter(has_its_hashes)
+            {
                 Some(line) => lines.push((site, line)),
                 // That is as if it had given no sums for the tick.
                 None => {
@@ -184,8 +194,11 @@ impl Unions {
                 hashes.extend(line.shown.hashes_of(&key, bound));
             }
             work += 1 + lines.len() + hashes.len();
-            let (value, bound) = bound.unite(&mut hashes, total_in(sums));
-            self.wanted.set_bound(&key, bound);
+            let (value, next) = bound.unite(&mut hashes, total_in(sums));
+            self.wanted.set_bound(&key, next);
+            if lines.len() == held.sites.len() {
+                away.values_mut().for_each(|line| line.note_absence(&key, bound, &hashes));
+            }
             match value {
                 Some(value) => sums[COUNT_SUM] = value.into(),
                 None => held.again.push((place, key)),
@@ -198,7 +211,7 @@ impl Unions {
     fn tell_sites(&mut self, scope: &Scope) {
         let is_over = self.wanted.is_empty();
         self.lines.retain(|site, line| {
-            let goes_on = !is_over && scope.members.binary_search(site).is_ok();
+            let goes_on = !(is_over && is_present(*site, scope)) && scope.members.binary_search(site).is_ok();
             // One that is away is told when it is next asked.
             if !goes_on || (is_present(*site, scope) && line.tell(self.wanted.edition())) {
                 self.posted.entry(*site).or_insert(Posting::Upkeep);
@@ -300,6 +313,20 @@ impl<P: Prover + ?Sized> Monitor<P> {
             unions.hold(now, round, scope, |slot| self.prover.key(slot));
         }
         unions.release(now, scope)
+    }
+
+    /// For the keys in these slots, the part of each missing site's count that adds to the others', where that is known.
+    pub(super) fn parts_alone(&self, slots: &[Slot]) -> BTreeMap<(SiteId, KeyId), f64> {
+        let (mut parts, whole) = (BTreeMap::new(), LazyCell::new(|| GroupKey::new([""])));
+        let lines = self.unions.iter().flat_map(|it| &it.lines).filter(|(_, line)| !line.alone.is_empty());
+        for (site, line) in lines {
+            let part = |slot: &Slot| {
+                let part = line.alone.get(self.prover.key(*slot).unwrap_or(&whole))?;
+                Some(((*site, self.prover.id_of(*slot)), *part))
+            };
+            parts.extend(slots.iter().filter_map(part));
+        }
+        parts
     }
 
     /// Whether the prover has given a round that the kernel has yet to get.

@@ -142,6 +142,9 @@ pub(in crate::monitor) struct Lacks<'a> {
     pub has_more_for_pages: bool,
     /// What an earlier monitor last heard of each site, if this one has only just begun.
     pub former_words: &'a BTreeMap<SiteId, LastWord>,
+    /// For a distinct count, the part of a missing site's values of a key that no other site had. Where that is not known,
+    /// as after a takeover, all of them are taken to be its own.
+    pub alone: BTreeMap<(SiteId, KeyId), f64>,
     young: Option<Young>,
     dropped: Vec<SiteId>,
     /// The last words of the missing sites that would not have forgotten their silent keys yet.
@@ -328,6 +331,7 @@ impl Absences {
             Some(self.words.of(*site).filter(|_| is_recent && rule.key_limits.forget_after_ticks > 0)?.0)
         };
         Lacks {
+            alone: BTreeMap::new(),
             tick,
             serial: self.serial,
             has_more_for_pages: !rule.is_incoming

@@ -184,7 +184,16 @@ impl<'a> Values<'a> {
             match *word {
                 Word::Sums(_) if self.lacks_its_past(absent) => {}
                 Word::Sums(_) if is_low && self.have_others_halved(absent, &others) => {}
-                Word::Sums(word) => add_scaled(self.rule, &mut sums, word, weights.iter().copied()),
+                Word::Sums(word) => {
+                    let alone = self.lacks.alone.get(&(absent.site, self.key)).filter(|_| absent.is_missing);
+                    let parts = [1.0, alone.copied().unwrap_or(1.0)].into_iter().chain(repeat(1.0));
+                    add_scaled(
+                        self.rule,
+                        &mut sums,
+                        word,
+                        weights.iter().zip(parts).map(|(weight, part)| weight * part),
+                    );
+                }
                 // A floor is of all windows together, and the hole of a site that is stretched has been filled.
                 Word::Floor(_) if !absent.is_missing && most < 1.0 && self.is_evened(absent) => {}
                 Word::Floor(floor) => floors.push(floor * most),
