@@ -57,11 +57,11 @@ def site_blinks_in_a_wait(cluster: Cluster) -> list[Page]:
     return [("shop", "firing", crossed + 25_000 + 2 * LEASE_MS)]
 
 
-def failing_site_goes_dark(cluster: Cluster) -> list[Page]:
+def failing_site_goes_dark(cluster: Cluster, shared: int = 0) -> list[Page]:
     """Another site is across too as it leaves, and recovers before it returns."""
     crossed = visit(cluster, 1, shop(0, 150))
     time.sleep(14)
-    visit(cluster, 0, shop(150, 150))
+    visit(cluster, 0, shop(150 - shared, 150))
     time.sleep(4)
     pause(cluster, 12)
     return [("shop", "firing", crossed + PROMISE_MS)]
@@ -112,6 +112,7 @@ STORIES = {
     "botnet": Story(botnet, "above = 1000", 24),
     "site-blinks-in-a-wait": Story(site_blinks_in_a_wait, 'above = 100\nfor = "25s"'),
     "failing-site-goes-dark": Story(failing_site_goes_dark, 'above = 100\nwindow = "25s"'),
+    "dark-site-shares-its-botnet": Story(lambda it: failing_site_goes_dark(it, 150), 'above = 100\nwindow = "25s"'),
     "unlisted-keys-take-no-room": Story(unlisted_keys_take_no_room, 'table = "tiers"\nabove.column = "limit"'),
     "crowd-keeps-no-wait-going": Story(crowd_keeps_no_wait_going, 'above = 100\nfor = "30s"\nwindow = "10s"', 4),
     "crowd-keeps-no-page-open": Story(crowd_keeps_no_page_open, 'above = 100\nwindow = "10s"', 4),

@@ -1,7 +1,7 @@
 # An outside check of distinct counts
 
 A tester who had not written [distinct counts](distinct-counts.md) ran them on real processes, and read their change. The builds were development builds
-on two busy cores, so nothing here says how fast they are. No wrong SAFE and no wrong count was found. Five faults were, all about pages that came
+on two busy cores, so nothing here says how fast they are. No wrong SAFE and no wrong count was found. Six faults were, all about pages that came
 late, twice, falsely or never.
 
     python3 checks/distinct.py NEW_FOLDER --seed 4
@@ -15,11 +15,13 @@ late, twice, falsely or never.
 | 2 | Three sites have 40 clients each, under `above = 100` and `for = "25s"`. One is paused for 11 s | The wait began again, so the page came at 43 s. Under `count()` it came at 27 s | Mended. Story `site-blinks-in-a-wait` |
 | 3 | 60,000 keys that the rule's table does not list, at a site with little memory | Listed customers that came afterward were UNCERTAIN, and did not page with 40,000 clients | Mended for busy and named keys. Unlisted keys still take room. Story `unlisted-keys-take-no-room` |
 | 4 | 70,000 keys need their hashes, under `above = 1` | The rule answered 503 for as long as it was watched, and new keys that were across had neither a page nor a ticket | Mended; the author had found it too |
-| 5 | A steady crowd of 80 uses three of four sites each, under `above = 100`. A healthy site is dark | Two blips of 10 s, which began 37 s apart, paged under `for = "30s"`. With no `for`, a page stayed open for 49 s after its cause, until that site returned | **Open.** Stories `crowd-keeps-no-wait-going` and `crowd-keeps-no-page-open` fail |
+| 5 | A steady crowd of 80 uses three of four sites each, under `above = 100`. A healthy site is dark | Two blips of 10 s, which began 37 s apart, paged under `for = "30s"`. With no `for`, a page stayed open for 49 s after its cause, until that site returned | Mended. Stories `crowd-keeps-no-wait-going` and `crowd-keeps-no-page-open` |
+| 6 | As the first, but both sites have the same 150 clients | The page ended, and came again 7 s later as the dark site returned | **Open.** Story `dark-site-shares-its-botnet` fails |
 
 The first two had one cause: a missing site's last word counted as nothing, since others may share its values. The tester advised counting it in full,
 as safe because a page still needs the seen value to be across. That was a wrong guess, and made the fifth. Neither bias is right for both a botnet and
-a crowd. The missing fact is how many values only that site had, which the leader can work out for any key whose hashes it holds.
+a crowd. The missing fact was how many values only that site had, which the leader now works out from the hashes that it holds. The sixth comes of that:
+the site had none alone as it left, although its own count was over the limit. The filled value should never be under one site's last word.
 
 Three smaller things were changed too. An empty `distinct_secret` silenced the warning about it. The guide said that values never leave a site, although
 `query` and `explain` show any declared field. And a number field skips ids of 2^63 or more, so the guide now says to declare ids as strings.
@@ -36,6 +38,7 @@ Its oracle counts sets of the acknowledged records.
 | Seed 2, 3 pairs, one coordinator | 200 | 12,900 | 3,407 | 61 | 72 | 72 | 0 |
 | Seed 3, 5 sites, 200 s | 395 | 13,580 | 2,782 | 92 | 90 | 89 | 0 |
 | Seed 4, after the mending of 1 to 4 | 232 | 12,183 | 2,810 | 60 | 73 | 72 | 0 |
+| Seed 5, after that of 5 | 303 | 12,079 | 2,941 | 74 | 69 | 69 | 0 |
 
 A status is timed only from 15 s after a fault. The check does not judge when a page ends, or whether a wait was long enough; only the stories do.
 Five kinds of falsehood were put into the record of seed 3, and each was caught.
