@@ -4,7 +4,7 @@ A botnet of random addresses tripped no rule that could be written. `distinct(fi
 
 ## The design
 
-The sites' own counts add up to at least the fleet's. So the count is a total like any other to the ledger and to the floors, and a calm key costs nothing new. One new part, between the prover and the kernel, holds a round that has cut a key until the sites' hashes have come. The kernel, the pages, the store and the mirror are unchanged.
+The sites' own counts add up to at least the fleet's. So the count is a total like any other to the ledger and to the floors, and a calm key costs nothing new. One new part, between the prover and the kernel, holds a round that has cut a key until the sites' hashes have come. The store and the mirror are unchanged, and the pages only weigh a last word differently.
 
 The value is the lesser of that total and the count of the union of the hashes. A set counts as its size up to 16,384, and beyond that by its 16,385th smallest hash.
 
@@ -14,7 +14,7 @@ It differs from the first sketch in three ways.
 |---|---|---|
 | Under a limit X over 16,384, count the hashes under 16,384 / X of the range | The smallest 16,385 hashes, whatever the limit is | An edit of a limit or a table refills nothing, and a query has the rule's value |
 | Prove FIRING by the limit's number of hashes, with their times | Sites send what changes of the wanted keys' hashes | A firing key costs about 4 bytes a second at each of 800 sites, so a second proof would gain little |
-| Last words are not added | They are, as for any total | See the wrong guesses |
+| Last words are not added | The part that only the missing site had is | See the wrong guesses |
 
 ## Options that were not built
 
@@ -30,7 +30,7 @@ It differs from the first sketch in three ways.
 ## Wrong guesses
 
 - **A fixed window of 16 to 256 KiB for each site's hashes.** On a line of 880 kbit/s, probes on three routes each brought 7 kB again. Heartbeats were lost, and every new leader began the same way, so a rule had no status for 96 s (`sim --distinct --seed 64`, and 27). Hashes now take their turn on the leader's line, with the ledger's `Grant`. Giving them the ledger's urgent allowance as well still cost two takeovers, since each rule took it.
-- **That a missing site's count must not be added**, since it may hold a page open for values that others share. An outside test showed the worse side: a page ended and came again, and a wait of `for` began anew at each absence. A page opens only if the seen value is across too, so adding is safe there. The special case is gone.
+- **That a missing site's count must not be added, and then that all of it may be.** [An outside check](outside-check-of-distinct-counts.md) showed that the first ends a botnet's page early, and that the second pages for a crowd. The leader now carries the missing fact: which part of that site's values no other had. The filled count is also never under the site's own.
 - **That a new key can simply be refused once half of the room is taken.** Made-up keys then hid every customer that came later. Keys now wait with their values, as they do for a table of groups.
 - **Turning the prover's "safe again" into "open".** The prover offered it until it was taken, so the leader looped for ever when a site flapped (`--gaps`). A distinct rule now never rests on an earlier cut.
 - **That an order with any hashes in it names all streams.** One that had been overtaken ended a newer stream, and its healthy site was missing from then on. That is the plan `overtaken-order-ends-a-stream-of-hashes`.
@@ -62,13 +62,21 @@ The flood's estimate was 10,216,422.
 
 **The simulator.** `safezone-lab sim --distinct` gives good requests a small crowd of clients that use every site, and failed ones a botnet. The oracle keeps the records of each of 64 values as sums, so it hashes nothing, and all of the checker's promises apply. Counts over 16,384 are not simulated under faults.
 
-SWEEPS
+| Sweep, with `--distinct` | Seeds | Failed | When |
+|---|---|---|---|
+| Alone | 0..150 | 3. Two were the full line above, and passed after that was mended. The third was not read | The first version |
+| `--dense --checkpoints --tables` | 1000..1060 | 1036, which fails with `count()` too | Before the changes to last words |
+| `--successions --backlogs --sources` | 150..230 | 152, which fails with `count()` too | The same |
+| `--pairs --restores --checkpoints` | 300..350 | None | The same |
+| `--gaps` | 400..460 | None. Before those changes 450 did, and does with `sum()` too | After them |
+
+The checker lets a missing site's count add anything from none to all of it. Only `checks/distinct_stories.py` holds the product to the right part.
 
 ## The conditions
 
 | | State |
 |---|---|
-| 1. Every promise, and the simulator | CONDITION1 |
+| 1. Every promise, and the simulator | Met in those sweeps and in the outside check, as far as they go. `--large`, `--never-whole`, `--rolling` and `--clocks` were not run. An edit of a long window loses its past |
 | 2. The thin botnet, and the crowd at three sites | Met in a replay of 400 sites (`backtest/src/distinct/tests.rs`). `fleet distinct::` has both on three real sites |
 | 3. Under an eighth of the rival's bytes | Met once the fleet runs, on a smaller model than the sketch's. Missed if a start is counted over 40 s |
 | 4. A site's speed and memory | Met. A key with no room is UNCERTAIN (`window/tests/distinct.rs`) |
@@ -76,6 +84,8 @@ SWEEPS
 | 6. An example, a guide and the threat model | The guide says what leaves a site. The threat model and the references have yet to |
 
 ## What is left
+
+Before it lands, run the first sweep again, the kinds that were not run, all saved plans, `checks/distinct_stories.py`, and the full suite. None of those has run on the last commit.
 
 - **The secret is optional.** Without `distinct_secret` the hashes have a public key. That changes no verdict under a limit of up to 16,384, and `rules check` warns of larger ones. It should be made for each fleet. Requiring it would refuse files that must work.
 - **A round waits for all of its keys' hashes.** With a limit of 1.5, 200,000 customers and three sites, the first statuses came 7.5 s after the start. Sites whose own counts already prove a key across could spare the wait, if its value need not be exact.
@@ -92,7 +102,7 @@ The manual must gain these, beside a link to each of the two new pages:
 |---|---|
 | reference/rules.md | `distinct(field)` among the functions, with `above` only; `distinct_secret`; `varying` in a test's input; at most 32 such rules |
 | reference/threat-model.md | The guide's section "What leaves a site" |
-| guarantees.md | A count over 16,384 is an estimate. A missing site's last count is added in full |
+| guarantees.md | A count over 16,384 is an estimate. After a takeover, a missing site's last count is added in full |
 | the command line | `rules check --values` and `--sites`; `sim --distinct` |
 | the API | An audit's testimony has `hashes`. For a distinct count, `value_without` is null, and so is the `value` of several rows together |
 | CHANGELOG.md | Upgrade every site and coordinator before you apply a distinct rule |

@@ -16,7 +16,7 @@ late, twice, falsely or never.
 | 3 | 60,000 keys that the rule's table does not list, at a site with little memory | Listed customers that came afterward were UNCERTAIN, and did not page with 40,000 clients | Mended for busy and named keys. Unlisted keys still take room. Story `unlisted-keys-take-no-room` |
 | 4 | 70,000 keys need their hashes, under `above = 1` | The rule answered 503 for as long as it was watched, and new keys that were across had neither a page nor a ticket | Mended; the author had found it too |
 | 5 | A steady crowd of 80 uses three of four sites each, under `above = 100`. A healthy site is dark | Two blips of 10 s, which began 37 s apart, paged under `for = "30s"`. With no `for`, a page stayed open for 49 s after its cause, until that site returned | Mended. Stories `crowd-keeps-no-wait-going` and `crowd-keeps-no-page-open` |
-| 6 | As the first, but both sites have the same 150 clients | The page ended, and came again 7 s later as the dark site returned | **Open.** Story `dark-site-shares-its-botnet` fails |
+| 6 | As the first, but both sites have the same 150 clients | The page ended, and came again 7 s later as the dark site returned | Mended afterward by the author, and seen to hold in the simulator. Story `dark-site-shares-its-botnet` has yet to be run again |
 
 The first two had one cause: a missing site's last word counted as nothing, since others may share its values. The tester advised counting it in full,
 as safe because a page still needs the seen value to be across. That was a wrong guess, and made the fifth. Neither bias is right for both a botnet and

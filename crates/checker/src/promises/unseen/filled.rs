@@ -122,16 +122,8 @@ impl Values<'_> {
         if self.case.oracle.rule.is_distinct() && sight.is_away() {
             let records =
                 |word: &Sums| (0..word.len()).map(|nth| if nth == 0 { word[0] } else { 0 }).collect();
-            fills.extend(
-                words.all.iter().take(most_words).map(records).chain([vec![
-                    0;
-                    self.case
-                        .oracle
-                        .rule
-                        .windows
-                        .len()
-                ]]),
-            );
+            fills.extend(words.all.iter().take(most_words).map(records));
+            fills.push(vec![0; self.case.oracle.rule.windows.len()]);
         }
         for weights in self.weights(alert, site, (sight, departure), look, standing) {
             fills.extend(possible.iter().map(|word| self.part_of(word, &weights)));

@@ -5,6 +5,7 @@ use std::iter::repeat;
 
 use itertools::{Itertools, izip};
 use safezone_rules::Rule;
+use safezone_rules::distinct::COUNT_SUM;
 use safezone_zones::{Finding, Limit, Undefined};
 
 use super::absences::{Absent, Lacks, Run};
@@ -175,7 +176,7 @@ impl<'a> Values<'a> {
             add_scaled(self.rule, &mut sums, &covered, young.uncovered.iter().copied().map(stretch));
         }
         let is_low = !self.words().is_empty() && fires_on_silence(self.rule);
-        let others = OnceCell::new();
+        let (others, mut least) = (OnceCell::new(), None);
         for (absent, word) in self.words().iter().filter(|(it, _)| !is_in(except, it) && !is_in(own, it)) {
             // Rule 4.
             let has_run_out = absent.has_run_out && (is_low || !self.has_left_during(absent, track));
@@ -186,6 +187,12 @@ impl<'a> Values<'a> {
                 Word::Sums(_) if is_low && self.have_others_halved(absent, &others) => {}
                 Word::Sums(word) => {
                     let alone = self.lacks.alone.get(&(absent.site, self.key)).filter(|_| absent.is_missing);
+                    // Whatever it has shared, the fleet has no fewer values than this site.
+                    if alone.is_some() {
+                        let mut own = vec![0; sums.len()];
+                        add_scaled(self.rule, &mut own, word, weights.iter().copied());
+                        least = least.max(Some(own[COUNT_SUM]));
+                    }
                     let parts = [1.0, alone.copied().unwrap_or(1.0)].into_iter().chain(repeat(1.0));
                     add_scaled(
                         self.rule,
@@ -200,6 +207,7 @@ impl<'a> Values<'a> {
             }
             is_known |= most > 0.0;
         }
+        least.into_iter().for_each(|least| sums[COUNT_SUM] = sums[COUNT_SUM].max(least));
         is_known.then_some((sums, floors))
     }
 
