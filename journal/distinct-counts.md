@@ -64,7 +64,7 @@ The flood's estimate was 10,216,422.
 
 | Sweep, with `--distinct` | Seeds | Failed | When |
 |---|---|---|---|
-| Alone | 0..150 | 3. Two were the full line above, and passed after that was mended. The third was not read | The first version |
+| Alone | 0..150 | 3. Two were the full line above. On the last commit 27 passes, and 64 is still 0.8 s late. The third was not read | The first version |
 | `--dense --checkpoints --tables` | 1000..1060 | 1036, which fails with `count()` too | Before the changes to last words |
 | `--successions --backlogs --sources` | 150..230 | 152, which fails with `count()` too | The same |
 | `--pairs --restores --checkpoints` | 300..350 | None | The same |
@@ -88,6 +88,7 @@ The checker lets a missing site's count add anything from none to all of it. Onl
 Before it lands, run the first sweep again, the kinds that were not run, all saved plans, `checks/distinct_stories.py`, and the full suite. None of those has run on the last commit.
 
 - **The secret is optional.** Without `distinct_secret` the hashes have a public key. That changes no verdict under a limit of up to 16,384, and `rules check` warns of larger ones. It should be made for each fleet. Requiring it would refuse files that must work.
+- **`sim --distinct --seed 64` is late.** As its fleet starts, 2,000 keys at 24 sites need their hashes over a line of 2.1 Mbit/s. The line is full for 3 s, the leader is replaced once, and the first alerts are 0.8 s late.
 - **A round waits for all of its keys' hashes.** With a limit of 1.5, 200,000 customers and three sites, the first statuses came 7.5 s after the start. Sites whose own counts already prove a key across could spare the wait, if its value need not be exact.
 - **A takeover fetches hashes afresh**, which adds one or two round trips to its first round.
 - **An edit of the window refills the sets from the log**, where other rules keep their sums.
