@@ -12,7 +12,7 @@ The guesses were 565 lines at the site, with more in every decoder and a list of
 
 ## What was chosen
 
-Everything missing is a [gap](../crates/protocol/src/gaps.rs): a cause and a stretch of ticks, sent with every sum. Ticks were
+Everything missing is a [gap](../crates/protocol/src/sums/gaps.rs): a cause and a stretch of ticks, sent with every sum. Ticks were
 chosen over a fraction of the window, since they stay the same while the window slides. They cost next to nothing in later
 reports, and serve a rule with several windows.
 

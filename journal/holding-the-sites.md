@@ -31,7 +31,7 @@ A factor of 40 stands for all of it on two free cores of half the speed. It also
 | The same, as a field of every order | Built first. It took a bit for each rule in each order, and a release could overtake the request for the next tick. It is a request in the stream |
 | Taking every tick in turn, with sites held | A round takes 3 s of round trips, so the leader would catch up at a third of real time at best |
 | Asking for no past, and starting waits late | It pages late by design, and 80,000 keys would be published as UNCERTAIN first |
-| Closing a storm's round ahead of its calm keys, as [waiting replies](../crates/protocol/src/monitor/ledger/deferral.rs) do | Not built. It would serve a slow rule for 9 s more in each storm |
+| Closing a storm's round ahead of its calm keys, as [waiting replies](../crates/protocol/src/monitor/provers/ledger/deferral.rs) do | Not built. It would serve a slow rule for 9 s more in each storm |
 | A new leader that takes firing keys over on their floors | Not built. Each status names a cut with its sums, and a new leader has none |
 
 ## What each change gains

@@ -11,9 +11,9 @@ The largest part of what is left is in the stream of statements, and not in the 
 
 | Problem | Chosen | Rejected on paper, and why |
 |---|---|---|
-| A seal copies everything | [Pages](../crates/protocol/src/group_sums/integers.rs) of 512 sums, copied on write, each 1, 2, 4, 8 or 16 bytes wide as its values need. Widening is the only path, so sums are exact with no rare fallback | 64-bit pages: if 13% of the keys change in a beat, nearly every page does, so sharing alone saves little. A base with layers of changes: every read would search them |
+| A seal copies everything | [Pages](../crates/protocol/src/sums/group_sums/integers.rs) of 512 sums, copied on write, each 1, 2, 4, 8 or 16 bytes wide as its values need. Widening is the only path, so sums are exact with no rare fallback | 64-bit pages: if 13% of the keys change in a beat, nearly every page does, so sharing alone saves little. A base with layers of changes: every read would search them |
 | Which keys changed? | `GroupSums::changed_since` compares the pages that two snapshots do not share. It is exact for any two, across edits and restarts | A list for each beat: a reader that skips a beat needs a chain of them, and a special case where that breaks |
-| A new key clones the dictionary | [Keys in pages](../crates/protocol/src/group_sums/dictionary.rs), and an index of hints that is only added to. Each snapshot checks a hint against its own pages, so all share one index | A persistent hash trie: a cache miss for each level |
+| A new key clones the dictionary | [Keys in pages](../crates/protocol/src/sums/group_sums/dictionary.rs), and an index of hints that is only added to. Each snapshot checks a hint against its own pages, so all share one index | A persistent hash trie: a cache miss for each level |
 | Rules share nothing | A [grouping](../crates/rules/src/sums/grouping.rs) gives one row for each key, with each distinct sum once. Its tables [share a dictionary](../crates/site/src/window/keyed/sharing.rs), and keep their own slots and panes | One table for all: faster and smaller, but every edit would split and join tables, and each rule still needs its own `where`, `max_groups` and silent keys |
 | A beat walks idle keys | A bitmap of the sums that were touched. Each block of 64 slots knows when its next stay begins or ends | A timer for each key: a write for each record |
 | Acknowledgements wait | The window has a lock of its own | A thread of its own: every other use of the window would become a message |

@@ -7,7 +7,7 @@ use safezone_rules::RuleSet;
 use super::Leader;
 use super::reconcile::{After, Before, Setting, reconcile};
 use super::rules::Monitored;
-use crate::renumbering::Renumbering;
+use crate::message::renumbering::Renumbering;
 use crate::store::{EditCheck, Fleet, OpenIncidents, Refusal, Rules};
 use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS, PATIENCE_MS, Schedule};
 use crate::{Now, TICK_MS, Tick};

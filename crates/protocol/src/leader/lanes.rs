@@ -11,7 +11,7 @@ use super::Leader;
 use super::budget::{Budget, LEAST_PART};
 use super::rules::{Keyed, Monitored, RunningRule};
 use crate::monitor::{Changes, Scope};
-use crate::outbox::Outbox;
+use crate::outputs::outbox::Outbox;
 use crate::status::Verdict;
 use crate::workers::Crew;
 use crate::{AlertId, Event, Now};

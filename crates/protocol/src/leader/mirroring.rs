@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use super::Leader;
 use super::rules::{Keyed, Kind, Monitored};
-use crate::event::Resumptions;
 use crate::message::mirror::{LedgerId, Mirroring};
 use crate::mirror::{Feeder, SnapshotBytes};
 use crate::monitor::ledger::LedgerCopy;
-use crate::outbox::Outbox;
+use crate::outputs::event::Resumptions;
+use crate::outputs::outbox::Outbox;
 use crate::timing::PROMISE_MS;
 use crate::{CoordinatorId, Event, Now};
 

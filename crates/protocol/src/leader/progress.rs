@@ -2,7 +2,7 @@
 
 use super::Leader;
 use super::rules::{Monitored, RunningRule};
-use crate::outbox::Outbox;
+use crate::outputs::outbox::Outbox;
 use crate::timing::PROMISE_MS;
 use crate::{Event, Glance, Now, Progress, Work};
 

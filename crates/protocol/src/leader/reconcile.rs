@@ -9,16 +9,16 @@ use safezone_rules::{Rule, RuleSet};
 
 use super::rules::{Keyed, Kind, Monitored, Plain, RunningRule};
 use super::stopwatch::Stopwatch;
-use crate::cadence::Cadence;
 use crate::message::RuleIndex;
+use crate::message::renumbering::Renumbering;
 use crate::monitor::ledger::{LedgerProver, Lister};
 use crate::monitor::plain::PlainProver;
 use crate::monitor::{Changes, LastSums, Monitor, Names, Regrouping, Scope, Subject};
 use crate::policy::Tuner;
-use crate::renumbering::Renumbering;
 use crate::sites::SiteTracker;
 use crate::store::{Alerts, Fleet};
 use crate::timing::Schedule;
+use crate::timing::cadence::Cadence;
 use crate::{AlertId, Bounds, Caveat, Group, KeySet, Now, Reason, SiteId, Tick};
 
 /// What the monitors are to be of.

@@ -6,7 +6,7 @@ use super::Leader;
 use super::rules::Monitored;
 use crate::message::Report;
 use crate::monitor::plain::Part;
-use crate::outbox::Outbox;
+use crate::outputs::outbox::Outbox;
 use crate::sites::{Arrival, Floors};
 use crate::{Now, SiteId};
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::event::CutTimes;
 use crate::monitor::plain::PlainMonitor;
+use crate::outputs::event::CutTimes;
 use crate::{Now, SiteId, Tick};
 
 /// When no more than one site in this many still owes its sums…

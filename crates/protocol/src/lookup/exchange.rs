@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::message::ToSite;
 use crate::message::lookup::{Lookup, Opaque, Question};
-use crate::outbox::Outbox;
+use crate::outputs::outbox::Outbox;
 use crate::{CoordinatorId, SiteId};
 
 /// So many queries may be under way at once. Each has a lane, in which a round ends the one before.

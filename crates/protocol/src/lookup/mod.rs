@@ -5,6 +5,7 @@
 
 mod exchange;
 mod keys;
+pub mod source_lists;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +17,7 @@ pub use self::keys::KeyCount;
 use self::keys::KeyTally;
 use crate::message::ToSite;
 use crate::message::lookup::{Answer, Found, Lookup, Opaque, Question};
-use crate::outbox::Outbox;
+use crate::outputs::outbox::Outbox;
 use crate::store::Stored;
 use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
 use crate::{Now, SiteId, SiteView};
@@ -30,7 +31,7 @@ pub(crate) struct Lookups {
     last_id: u64,
     counting: Option<Counting>,
     pub exchange: Exchange,
-    /// Each site's last answer about its [sources](crate::source_lists), until the daemon takes it.
+    /// Each site's last answer about its [sources](crate::lookup::source_lists), until the daemon takes it.
     pub source_lists: BTreeMap<SiteId, Opaque>,
 }
 
@@ -85,7 +86,7 @@ impl Lookups {
     /// Takes a site's answer.
     pub fn take(&mut self, site: SiteId, Found { id, answer }: Found) {
         match answer {
-            Answer::Explain(answer) if id == crate::source_lists::LOOKUP_ID => {
+            Answer::Explain(answer) if id == crate::lookup::source_lists::LOOKUP_ID => {
                 _ = self.source_lists.insert(site, answer)
             }
             Answer::Explain(answer) => self.exchange.take(site, id, answer),

@@ -1,6 +1,6 @@
 //! What the leader and a site say about the hashes of a distinct rule. docs/internals/distinct.md explains it.
 //!
-//! They share one [`Stream`](crate::stream::Stream) for as long as the leader needs hashes. It writes `Request`s to that,
+//! They share one [`Stream`](super::stream::Stream) for as long as the leader needs hashes. It writes `Request`s to that,
 //! and the site `Answer`s. Both ends keep the last answer, and the next has only what differs.
 
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use safezone_rules::GroupKey;
 use safezone_rules::distinct::{Bound, HASH_BITS, HASH_END, KEPT};
 use serde::{Deserialize, Serialize};
 
+use super::stream::{Chunk, Malformed};
 use crate::Tick;
-use crate::stream::{Chunk, Malformed};
 
 /// The part of an order that is about one distinct rule. An order that has none for a rule ends the site's stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use crate::message::ledger::StreamMark;
 use crate::message::mirror::{Heading, LedgerId, Mirroring, Word};
 use crate::message::{Lane, PeerMessage};
 use crate::monitor::ledger::{LedgerProver, Piece};
-use crate::outbox::{Outbox, Output};
+use crate::outputs::outbox::{Outbox, Output};
 use crate::timing::STEP_MS;
 use crate::{CoordinatorId, Now, SiteId, Term, Workers};
 

@@ -7,7 +7,7 @@ use crate::message::ledger::StreamMark;
 use crate::message::mirror::{LedgerId, Mirroring, Word};
 use crate::message::{Lane, PeerMessage, Share};
 use crate::monitor::ledger::LedgerCopy;
-use crate::outbox::{Outbox, Output};
+use crate::outputs::outbox::{Outbox, Output};
 use crate::{CoordinatorId, SiteId, Workers};
 
 /// One step reads about this many bytes for each ledger or worker, and this many statements of one stream. The leader needs

@@ -4,8 +4,9 @@ use safezone_rules::Rule;
 use safezone_zones::{Limit, Side};
 
 use crate::message::{Goal, Sample};
+use crate::monitor::Scope;
 use crate::monitor::plain::{CompletedCut, Method, PlainMonitor, Proof};
-use crate::monitor::{Scope, add_up, difference};
+use crate::sums::{add_up, difference};
 use crate::{SiteId, Tick, tuning};
 
 /// A site's newest known sums: its base, or its part of the last cut.

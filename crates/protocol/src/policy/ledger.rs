@@ -16,6 +16,7 @@ use crate::SiteId;
 use crate::Tick;
 use crate::advice::LedgerAdvice;
 use crate::message::ledger::{Bucket, Mode};
+use crate::monitor::KeyedProver;
 use crate::monitor::ledger::LedgerMonitor;
 
 /// Open keys are put to the largest sites first. Most are then proved, and the others never hear of them. Each step

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use safezone_rules::Rule;
 
-use crate::blame::Blame;
+use crate::status::blame::Blame;
 use crate::store::Fleet;
 use crate::{Decision, Mover, SiteId, Storm};
 

@@ -6,7 +6,7 @@
 use super::context::{Context, Local};
 use super::shape::{Cause, Shaper};
 use crate::message::{Aim, Goal, Sample};
-use crate::monitor::difference;
+use crate::sums::difference;
 use crate::{SealedTick, Tick};
 
 /// An ask that comes within this many ticks of an alarm, or of the last such ask, follows up on it.

@@ -6,9 +6,9 @@ use safezone_rules::Rule;
 
 use super::history::{History, sample};
 use crate::SealedTick;
-use crate::cadence::Cadence;
 use crate::message::{Goal, Reference, RuleIndex, Sample, Share};
 use crate::timing::Schedule;
+use crate::timing::cadence::Cadence;
 
 /// What a constraint needs to know of its rule and its site.
 #[derive(Clone, Copy)]

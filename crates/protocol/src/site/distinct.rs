@@ -6,10 +6,10 @@ use safezone_rules::{Rule, RuleSet};
 
 use super::history::{self, History};
 use super::plan::SitePlan;
-use crate::cadence::Cadence;
 use crate::message::distinct::{Answer, HashReport, Request, Shown, decode, encode};
+use crate::message::stream::{Chunk, Malformed, Stream};
 use crate::message::{Order, RuleIndex};
-use crate::stream::{Chunk, Malformed, Stream};
+use crate::timing::cadence::Cadence;
 use crate::{Caveat, CoordinatorId, Tick};
 
 /// A candidate that has been silent for this long has lost.

@@ -3,7 +3,7 @@
 use super::context::{Context, Local};
 use crate::SealedTick;
 use crate::message::Goal;
-use crate::monitor::difference;
+use crate::sums::difference;
 
 /// Errors are measured this many beats ahead: half the way to the next heartbeat.
 const ERROR_BEATS: usize = 3;

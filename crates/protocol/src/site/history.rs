@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use safezone_rules::{KeyLimits, Rule, RuleSet};
 
-use crate::cadence::{Cadence, MISSED_TICKS};
 use crate::message::ledger::Window;
 use crate::message::{Ask, RuleIndex, Sample};
 use crate::timing::Schedule;
+use crate::timing::cadence::{Cadence, MISSED_TICKS};
 use crate::{Caveat, Gaps, GroupSums, SealedTick, Tick, Uncounted};
 
 /// Covers a cut that is asked for a beat late and then waits out its deadline.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::route::Route;
+use crate::message::route::Route;
 use crate::timing::{PATIENCE_MS, Schedule};
 use crate::{CoordinatorId, Now, TICK_MS, Tick};
 

@@ -28,11 +28,11 @@ use self::ledger::{Ledgers, Urgency};
 use self::links::Links;
 use self::plan::SitePlan;
 use self::sources::Sources;
-use crate::cadence::Cadence;
 use crate::message::distinct::HashReport;
 use crate::message::{
     Aim, Ask, LaterStarts, Order, Predecessor, Process, Report, RuleIndex, Sample, Standing, Start, ToSite,
 };
+use crate::timing::cadence::Cadence;
 use crate::timing::{Distance, Schedule};
 use crate::tuning::{ALARM_BURST, ALARM_TICKS};
 use crate::{

@@ -8,9 +8,9 @@ use safezone_rules::RuleSet;
 use super::constraint::Constraint;
 use super::context::{Context, Local};
 use super::history::History;
-use crate::cadence::Cadence;
+use crate::message::renumbering::Renumbering;
 use crate::message::{Ask, Directive, Order, RuleIndex, Sample};
-use crate::renumbering::Renumbering;
+use crate::timing::cadence::Cadence;
 use crate::timing::{Distance, Schedule};
 use crate::{SealedTick, Tick};
 

@@ -5,7 +5,7 @@ use safezone_rules::GroupKey;
 use super::*;
 use crate::message::ledger::{Frame, Hashing, LedgerOrder, Request, StreamId, Terms};
 use crate::message::source::Patch;
-use crate::stream::Stream;
+use crate::message::stream::Stream;
 use crate::wire::ledger::LeaderCodec;
 use crate::{GroupSums, Now};
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 
-use crate::lineage::FleetLoss;
 use crate::message::RuleIndex;
+use crate::store::lineage::FleetLoss;
 use crate::{Caveat, Edition, Gaps, Inputs, Lineage, LogId, Reason, SiteId, Tick};
 
 /// The doubts about one set of sites, gathered once for all the rules over that set.

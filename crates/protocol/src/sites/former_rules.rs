@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use safezone_rules::RuleSet;
 
+use crate::message::renumbering::Renumbering;
 use crate::message::source::Patch;
-use crate::renumbering::Renumbering;
 
 /// A site that is further behind than this many edits is not understood until it has caught up.
 const KEPT_EDITS: usize = 64;

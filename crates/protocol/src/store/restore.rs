@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use super::generation::scope_digest;
 use super::{Alerts, OfGroup, Stored};
-use crate::generation::scope_digest;
 use crate::{AlertId, Epoch, FleetId, Generation, Origin, Recall, Recollection, Review, SiteId, Term};
 
 impl Stored {

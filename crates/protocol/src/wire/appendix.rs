@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use super::WireError;
 use super::field::{Reader, Writer};
 use crate::Witnessed;
-use crate::gaps::size_codes;
 use crate::message::{FromSite, PeerMessage, Report, RuleIndex, ToSite};
+use crate::sums::gaps::size_codes;
 
 const LATER_STARTS: u8 = 2;
 const GAP_SIZES: u8 = 3;

@@ -1,5 +1,5 @@
 //! The log: every acknowledged batch's declared fields, in checksummed segments.
-//! `docs/reference/site.md` has the format.
+//! `docs/internals/site.md` has the format.
 
 pub mod columns;
 pub mod format;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use safezone_rules::GroupKey;
 use serde::{Deserialize, Serialize};
 
-use crate::stream::Malformed;
+use crate::message::stream::Malformed;
 
 /// Makes the next edition of the limits. Its bytes are the same for every site, so they are worked out once.
 #[derive(Clone, Debug, PartialEq)]

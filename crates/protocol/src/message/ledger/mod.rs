@@ -1,9 +1,10 @@
 //! What the leader and a site say about a keyed rule. docs/internals/ledger.md explains it.
 //!
-//! They share one [`Stream`](crate::stream::Stream). The leader writes [`Request`]s to it, and the site [`Frame`]s.
+//! They share one [`Stream`](super::stream::Stream). The leader writes [`Request`]s to it, and the site [`Frame`]s.
 //! Orders and reports only carry its bytes.
 
 mod limits;
+pub(crate) mod own_limits;
 mod packed;
 mod rows;
 mod statement;
@@ -22,8 +23,8 @@ pub use self::transcript::StreamMark;
 pub(crate) use self::transcript::{Entry, Layout, Resumption, Transcript};
 pub use self::window::Window;
 use super::Share;
+pub use super::stream::Chunk;
 use crate::Tick;
-pub use crate::stream::Chunk;
 
 /// A site remembers the last so many keys that it was asked to [keep room for](Request::Reserve).
 pub(crate) const MAX_RESERVED: usize = 1 << 17;

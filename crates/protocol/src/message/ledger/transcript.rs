@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Bucket, Hashing, Statement, Terms};
-use crate::stream::Malformed;
+use crate::message::stream::Malformed;
 
 /// A transcript keeps at least this many entries, which are those of a few rounds…
 const LEAST_ENTRIES: usize = 16;

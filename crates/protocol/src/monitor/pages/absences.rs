@@ -7,9 +7,10 @@ use itertools::izip;
 use safezone_rules::{Rule, Window};
 
 use super::last_words::LastWords;
-use crate::monitor::evidence::fires_on_silence;
-use crate::monitor::rows::{KeyId, Rows};
-use crate::monitor::{LastWord, Scope};
+use crate::monitor::parts::LastWord;
+use crate::monitor::parts::evidence::fires_on_silence;
+use crate::monitor::parts::rows::{KeyId, Rows};
+use crate::monitor::scope::Scope;
 use crate::timing::PROMISE_MS;
 use crate::{Caveat, Gap, GapKind, Gaps, Part, Reason, SiteId, TICK_MS, Tick};
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 
-use crate::monitor::rows::{KeyId, Rows, add_scaled, is_negative, stretch};
-use crate::monitor::{LastWord, add_up, difference};
+use crate::monitor::parts::LastWord;
+use crate::monitor::parts::rows::{KeyId, Rows, add_scaled, is_negative, stretch};
+use crate::sums::{add_up, difference};
 use crate::{Caveat, SiteId, Tick};
 
 /// The last words of one monitor's sites.

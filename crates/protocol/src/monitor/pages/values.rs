@@ -11,11 +11,11 @@ use safezone_zones::{Finding, Limit, Undefined};
 use super::absences::{Absent, Lacks, Run};
 use super::machine::first_opened;
 use crate::message::Goal;
-use crate::monitor::evidence::{excess_under, fires_on_silence};
-use crate::monitor::prover::Crowded;
-use crate::monitor::rows::{KeyId, add_scaled, is_negative, stretch};
-use crate::monitor::{add_up, difference};
+use crate::monitor::parts::Crowded;
+use crate::monitor::parts::evidence::{excess_under, fires_on_silence};
+use crate::monitor::parts::rows::{KeyId, add_scaled, is_negative, stretch};
 use crate::store::Track;
+use crate::sums::{add_up, difference};
 use crate::{Bounds, Cut, SiteId, Tick};
 
 /// What the rest of a window may add to a sum: from one record to more than any window holds.
@@ -65,7 +65,7 @@ pub(in crate::monitor) struct Values<'a> {
 #[derive(Clone, Copy)]
 pub(in crate::monitor) enum Word<'a> {
     Sums(&'a [i128]),
-    /// See [`LastWord::floors`](crate::monitor::LastWord::floors).
+    /// See [`LastWord::floors`](crate::monitor::parts::LastWord::floors).
     Floor(f64),
 }
 

@@ -4,10 +4,10 @@ use safezone_zones::Side;
 
 use super::{Facts, Tuner};
 use crate::advice::{Advice, Why};
-use crate::cadence::Cadence;
 use crate::message::Goal;
 use crate::monitor::plain::Method;
 use crate::policy::Expense;
+use crate::timing::cadence::Cadence;
 use crate::{Tick, tuning};
 
 impl Tuner {

@@ -12,10 +12,10 @@ use super::Subject;
 use super::estimate::{Estimate, newest_of};
 use super::funds::Funds;
 use crate::advice::{Advice, Why};
-use crate::cadence::Cadence;
 use crate::monitor::Scope;
 use crate::monitor::plain::{CompletedCut, Method, PlainMonitor};
 use crate::timing::Schedule;
+use crate::timing::cadence::Cadence;
 use crate::{Now, SiteId, Tick, tuning};
 
 /// An estimate visits every site, so the next one waits a millisecond for every this many. Up to 1,000 sites that is

@@ -3,10 +3,10 @@
 use super::{Facts, Tuner};
 use crate::advice::{Advice, Why};
 use crate::message::Goal;
-use crate::monitor::difference;
 use crate::monitor::plain::{CompletedCut, Part, PlainMonitor};
 use crate::policy::Expense;
 use crate::policy::estimate::Estimate;
+use crate::sums::difference;
 use crate::{SiteId, tuning};
 
 /// What floors would lately have saved. The pushed sums show every site's noise, so this need not be tried out.

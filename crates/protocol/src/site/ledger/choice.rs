@@ -9,8 +9,8 @@ use safezone_zones::{Condition, KeyZones, LANES, Lanes};
 use super::ids::Member;
 use super::limits::KnownLimits;
 use crate::Row;
+use crate::message::ledger::own_limits::zones_at;
 use crate::message::ledger::{KeyId, Mode, Rows, Statement, Terms};
-use crate::own_limits::zones_at;
 
 /// A floor is raised once it could rise by more than its gap. It gets a unit more if it has a gap, and its margin is this far from 0.
 const STEADY_UNITS: f64 = 1.4;

@@ -6,8 +6,8 @@
 
 use std::cmp::Reverse;
 
-use crate::group_sums::Seniority;
 use crate::message::ledger::Bucket;
+use crate::sums::group_sums::Seniority;
 
 /// Neither chance nor a made-up key's few records make such a fall.
 const FALL_HALVINGS: u32 = 4;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use safezone_rules::{GroupKey, Rule};
 
 use crate::KeySet;
+use crate::message::ledger::own_limits::OwnLimits;
 use crate::message::ledger::{Hashing, KeyId, LimitsChange};
-use crate::own_limits::OwnLimits;
 use crate::site::history::Snapshot;
 
 #[derive(Clone, Debug)]

@@ -3,7 +3,7 @@
 use crate::message::ledger::{
     Entry, Frame, Layout, LimitsChange, Request, Resumption, StreamMark, Transcript,
 };
-use crate::stream::{Malformed, Stream};
+use crate::message::stream::{Malformed, Stream};
 use crate::wire::ledger::SiteCodec;
 
 /// What the leader has written.

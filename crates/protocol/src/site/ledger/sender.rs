@@ -14,13 +14,12 @@ use super::limits::{KnownLimits, Outcome};
 use super::line::{Heard, Line};
 use super::spared::Spared;
 use crate::message::RuleIndex;
-use crate::message::ledger::Window;
 use crate::message::ledger::{
     Answer, Bucket, Chunk, Direction, Entry, Frame, LEAST_PIECE, Layout, LedgerOrder, LedgerReport,
-    LimitsChange, MAX_RESERVED, PACKET_BYTES, Reply, Request, Resumption, StreamId, Terms, Update,
+    LimitsChange, MAX_RESERVED, PACKET_BYTES, Reply, Request, Resumption, StreamId, Terms, Update, Window,
 };
+use crate::message::stream::Malformed;
 use crate::site::history::{History, Snapshot};
-use crate::stream::Malformed;
 use crate::timing::BEAT_TICKS;
 use crate::{Bounds, Tick};
 

@@ -6,11 +6,11 @@ use proptest::sample::select;
 
 use super::*;
 use crate::message::Share;
-use crate::message::ledger::Window;
 use crate::message::ledger::{
     Bucket, Direction, Frame, LedgerOrder, Mode, PACKET_BYTES, Request, Statement, StreamId, Terms, Update,
+    Window,
 };
-use crate::stream::Stream;
+use crate::message::stream::Stream;
 use crate::timing::Schedule;
 use crate::wire::ledger::LeaderCodec;
 use crate::{Caveat, Gaps, GroupSums, KeyBits, KeyFilter, KeySet, LogId, PagedIntegers};

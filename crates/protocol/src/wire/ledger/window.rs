@@ -1,8 +1,8 @@
 //! What a frame's sums are made of, given the same for the frame before.
 
 use super::coder::{Coder, Topic};
-use crate::gaps::size_codes;
 use crate::message::ledger::Window;
+use crate::sums::gaps::size_codes;
 use crate::wire::WireError;
 use crate::{Gaps, KeySet, Span};
 

@@ -18,9 +18,10 @@ use self::model::{
     Kind, LEASE, Model, Presence, SITES, Setting, Side, Site, Stage, Sums, UNSEEN_FOR, View, add,
 };
 use super::Absences;
-use crate::monitor::rows::Rows;
-use crate::monitor::watch::{Basis, KeySums, Watch};
-use crate::monitor::{LastWord, Scope};
+use crate::monitor::parts::LastWord;
+use crate::monitor::parts::rows::Rows;
+use crate::monitor::scope::Scope;
+use crate::monitor::statuses::watch::{Basis, KeySums, Watch};
 use crate::sites::Departure;
 use crate::store::{AlertState, Fleet};
 use crate::{Cut, Gap, Gaps, Inputs, LogId, Phase, Reason, SiteId, TICK_MS, Tick};
