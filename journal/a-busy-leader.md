@@ -18,7 +18,7 @@ So beside a quick rule, no slow rule could take over 3 s to store its changes wi
 ## A handed-over status was dropped too soon
 
 It was dropped for good as soon as the new leader had a status of its own. It is now kept until its instant or until the circumstances differ, and is served whenever the leader has none.
-The argument needed nothing new: the leader's own changes are later ones in the store, which step 10 of [safety.md](../docs/safety.md) already allowed for.
+The argument needed nothing new: the leader's own changes are later ones in the store, which step 10 of [safety.md](../docs/internals/safety.md) already allowed for.
 
 **A wrong guess:** that a reopened round had ended it at the target. No story could be made in which a round is reopened in the same circumstances and that takes the leader's own status away.
 The one case that was found is a rule with regions, while one region has news and another's keys are half judged. The coupling above fits the run better, since the status ended about a second after it began. That run's logs were not read again.

@@ -2,6 +2,66 @@
 
 These lists stood in the changelog, which now has only what a user must do and what they gain. Each describes its own release, and much of it has since been replaced.
 
+## In 0.3.0
+
+### Pages
+
+- [Nine rules](../docs/paging.md) decide when a page opens and ends. A site's last word counts for `unseen_for`, and a crossing that only unseen sites keep from paging opens the ticket `SafezoneUnconfirmed`.
+- A low total pages once all of its region's sites have been dead for `unseen_for`. So does a customer whose only site is lost together with the leader.
+- A page is held only for the sites that keep it open, and ends 10 s after they have returned well.
+- No page comes before its `for` is over after a pause of the leader, and an edit ends no page while the logs cover less than `unseen_for` of the window.
+- No finished incident is dropped in silence: past a bound, a summary stands for those that were never sent. A page that a proxy refuses is tried until it is taken.
+- A plain webhook gets a storm's summary first. A restart of every coordinator repeats nothing. Pages carry `fleet_id`, `key` and `generation`.
+- A cluster of Alertmanagers no longer pages an ended incident after a reload.
+- A rule's `labels` may set `alertname`.
+- A self-signed certificate is trusted if it is given as `--pages-ca`, `--exporter-ca`, `--ca` or etcd's authority.
+
+### On call
+
+- [Routes and templates for PagerDuty and Slack](../docs/guides/on-call.md): a lone customer is an incident of its own, and a storm is one that names its site. In Alertmanager, a storm's pages have the new label `safezone_storm`.
+- Quantiles, burn rates and z-scores no longer blame a site by chance. An open page from before the upgrade has no `blame` until its next change. The lines of `explanation` are reworded.
+- An open page stops naming a missing site once that is back.
+- [The dashboard](../docs/guides/dashboard.md) names the sites that a page waits for, keeps a long storm's values fresh, and shows silences, receivers that are down, too few records, and the age of a value. It has a search on its first screen, filters for incidents, and plainer words. There is [an example of a load balancer](../deploy/nginx/dashboard.conf) for it.
+
+### Pairs
+
+- [A site can be two machines](../docs/guides/pairs.md) that keep one log. Either may die, or be upgraded, with no acknowledged record lost. A pair with only one member in sync has the ticket `SafezonePairDownToOne`. Upgrade every coordinator first.
+- `safezone local --pairs` tries one, `audit --member` checks a cut at either, and `certs renew --host` gives a certificate another host.
+
+### Queries
+
+- [`safezone query`](../docs/reference/queries.md) and `POST /v1/query` give the top rows of any value that a rule may have. `rules preview` says what a file's rules would find now. The dashboard's tab Ask does both.
+- Each token has its own budget for queries, explanations and the values of calm groups. Past it, a group with no known value gets 429, and not a null. A calm group's chart begins when you open it.
+- Until a site is upgraded, those name it as missing.
+- A rule with `shadow = true` has statuses and incidents, and pages nobody.
+
+### Input
+
+- [A source says which time it has covered](../docs/reference/sources.md), and a batch leaves the window by its own time. So a backlog is neither a dip nor a surge, and timeouts count.
+- A few dead servers no longer make a site's rules UNCERTAIN. Each has the ticket `SafezoneSourceLagging`, and is retired after `source_expiry`. `safezone sources list` and `sources retire` work at any coordinator.
+- `--retire-on-stop` retires a source after `unseen_for`, so a restart pages nobody.
+- A buffered log no longer pages a low total or hides a true fall, and giving `scrape` a further metric pages no ratio.
+- A site with a million keys restarts in half the time.
+- A rule with `by` and an `offset` is UNCERTAIN until some site has that past.
+- `tail` follows a pattern and logs that are named by the day, reads padded columns and lines behind syslog's header, and steps over servers' own messages. It has `--name`, `--rotated` and `--skip`.
+- `scrape` follows redirects, and reads gzip, OpenMetrics and UTF-8 names. A bad line or a NaN costs only its own series. With `--state`, a restart loses nothing.
+- On an older copy of its `--state`, neither `tail` nor `scrape` counts anything twice.
+- [The import](../docs/guides/import.md) takes the burn-rate alerts of Sloth, Pyrra and the Kubernetes mixin, `without`, alerts for each series, and two alerts of one name. Every counter counts with its fractions.
+- `backtest --records` reads logs of any size. The package has the units `safezone-tail@NAME` and `safezone-scrape@NAME`.
+
+### Restores, edits and failovers
+
+- After a restore every alert is judged afresh, and **whatever is across pages once more**, so no failure is swallowed. While the store lacks an edit of a table, rules with limits from a table fire by the backup's rows, and open a ticket in place of a page.
+- An edit of a field is answered once the reachable sites have it. A site that misses an edit of a `path` knows that although other edits have followed.
+- `sites rename` keeps a site's identity, and `store fork` makes a copy of a store another fleet. `sites add` refuses a site that has a member's log, and `store save` an empty store that a coordinator doubts.
+- Namespaces may give a field different defaults.
+- A new leader goes on serving a keyed rule's statuses while the last leader's proof holds, and does not cut the keys that fire again. A leader that gets too little processor time gives way.
+- A busy leader no longer calls healthy sites missing, and a rule that is late no longer takes away the other rules' answers.
+- Large storms reach clients sooner, and a takeover during one stores no alert again.
+- A settled key is answered while a storm's other keys are being stored.
+- `rules apply` and `sites add` warn of a load beyond what has been measured.
+- A node whose clock is before the start of its certificate waits for the clock, and does not exit.
+
 ## In 0.2.0
 
 ### Incidents and pages
@@ -79,7 +139,7 @@ These lists stood in the changelog, which now has only what a user must do and w
 
 ### Customers and teams
 
-- [A rule can have a million groups](../docs/groups.md), for [far fewer bytes](../docs/performance.md#many-keys). One rule can use eight cores of a coordinator, and [an overloaded leader](../docs/internals/ledger.md#overload) still pages and catches up. A site whose table of keys is full still lets a busy key in. With many keys and a long `for`, a group can show as pending a heartbeat later.
+- [A rule can have a million groups](../docs/internals/groups.md), for [far fewer bytes](../docs/performance.md#many-keys). One rule can use eight cores of a coordinator, and [an overloaded leader](../docs/internals/ledger.md#overload) still pages and catches up. A site whose table of keys is full still lets a busy key in. With many keys and a long `for`, a group can show as pending a heartbeat later.
 - Standbys [mirror](../docs/internals/mirror.md) what sites have said of their keys, so sites need not repeat it at a takeover.
 - A [table](../docs/reference/tables.md) gives each key its own limit and owner, from a CSV file or the API.
 - Each team applies its own rules with [`--namespace`](../docs/reference/namespaces.md). A token can be limited to a namespace, a table or maintenance.
@@ -107,3 +167,48 @@ These lists stood in the changelog, which now has only what a user must do and w
 - A keyed limit on a count or a sum no longer has sites push keys that are far from it.
 - A busy leader keeps the lead. One that is stuck is replaced after 5 s, where that was 2.
 - With `coordinators_apart` from 51 to 80 ms, a rule that hovers sends half as many messages.
+
+### To upgrade from 1a9b12ab
+
+Stores, logs, checkpoints and `tail`'s state open as they are. There is no rollback.
+
+1. **Upgrade all coordinators together, then the sites, and then any servers that run only `tail`**, by [the runbook's steps](../docs/guides/runbook.md#an-upgrade-to-another-wire-version).
+   Only wire version 7 is spoken, so remove `--max-wire-version`. An old site goes on taking records, and counts as missing. Open pages stay open.
+2. **Declare rare fields.** Fields are now required. Right after the upgrade, give each field that only some records have `required = false`, a test such as
+   `required = "status >= 500"`, or a `default`. Until then its rules may be UNCERTAIN. They still fire.
+3. **In Alertmanager, add `safezone_fleet` to `group_by`**, and never `incident`. Remove the routes for `SafezonePartialFinding` and `paged_as` once
+   the pages that were open at the upgrade have resolved.
+4. **Have webhooks match a resolution to its page by the label `incident`.** A new incident's page can come before the old one's resolution.
+   Order is promised for each group, and no longer for each rule. **Have them drop repeats by the last `id` of each alert**: the last 1,000 ids of all suffice only while no request fails.
+
+These affect only some users:
+
+| If you | Then |
+|---|---|
+| want a page to stay open until every site is there | Set `resolve_on_partial = false` |
+| use `\w` or `\d` for text that is not ASCII | Write `\pL` or `\pN`, as in RE2 |
+| rely on a record counting only if it has every field of an `or`, or of several totals | Say so in `where` |
+| have a label or a `by` field named `incident` or `safezone_fleet` | Rename the label. The field's label gets `group_` in front |
+| have a `--log-format` whose lines can be read in two ways | Add the quotes that `tail` names, in the server and in the flag |
+| log times without a zone | Set `TZ` for the site. A record whose time cannot be read is now late |
+| follow a Docker log of free text | Give `--log-format '$message'` |
+| read the refusals of `/v1/logs` | Read `message` in place of `error` |
+| wait for a new site's `/readyz` | Add the site first. One that is no member is not ready |
+| rely on `max_groups` being 120,000 | Set it. It is now 2,000,000, and a flood can take [that much memory](../docs/reference/rules.md#cost) |
+| give the read token to people who must not see a field's values | Withdraw it, since `explain` shows them |
+| have rules that are grouped by a record field | Give each standby as much memory as the leader |
+| rely on one site costing the leader at most 12 million key numbers a second | Revoke a site that overloads it. [The bounds](../docs/reference/threat-model.md#what-one-site-can-say) are now on each report, and on their rate |
+| move to etcd 3.6 | Run `certs renew` for its members, and point both `*_CRL_FILE` at `etcd-revoked.crl` |
+
+You can delete `reminder.json` and `bookmark.json` at sites, and the `.lines` and `.old-lines` files beside `tail`'s state.
+
+### From a build before 1a9b12ab
+
+Besides the steps above:
+
+- Run an odd number of coordinators, since only a majority leads. If they are over 10 ms apart, set `coordinators_apart`.
+- Set `ETCD_SNAPSHOT_COUNT=10000`. A proxy before etcd must pass HTTP/2.
+- Take the routes for tickets from [the example](../deploy/alertmanager/alertmanager.yml).
+- `for` and `keep_firing_for` apply to the status, so cases for `rules test` must allow for them.
+- `bench`, `sim` and the scenarios are in `safezone-lab`. The metric `safezone_vouching` is `safezone_serving`, and the API's mode `paced` is `pushing`.
+- Remove a state of `tail` that it refuses. It then begins at the end of the log, and its unit reads `/etc/safezone/tail.env`.

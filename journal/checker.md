@@ -9,7 +9,7 @@ that it could not see.
 
 ## What we built
 
-[The guarantees](../docs/guarantees.md#wrong-and-late) define wrong and late, and list each excuse with its size.
+[The guarantees](../docs/reference/edge-cases.md#what-counts-as-wrong) define wrong and late, and list each excuse with its size.
 [Testing](../docs/internals/testing.md#the-promise-checker) says what is checked where.
 
 **Two judgments, with different excuses.** Lateness is judged by what clients *hold*, wherever the timing model applies. A wrong answer is judged

@@ -223,3 +223,330 @@ Real processes with four sites, on 11 cores, at `b123c156`, in three runs. Every
 - The last two columns leave out a run in which the host withheld processor time. Its storms took **39 and 44 s**, and another rule did not answer for **6.6 s**.
 - The 100,000 were in the stream 1.5 to 1.9 s after the sites had checked them, so a crossing just after a check can be **0.3 s late**. On four busy cores that took 2.0 to 2.4 s at `2da8082a`, and 6.2 to 7.0 s at `1a9b12ab`.
 - In two of the runs with a kill, the new key queued with the storm. Those times are Alertmanager's, and a webhook that takes 200 pages a second **did not have it after 90 s**. That was before the pager was rewritten, and [such a key is still late](bugs/storm-across-a-failover-is-late.md): among a million on three cores, neither receiver had it after 90 s.
+
+# The runs behind the page of performance, with their builds
+
+The page gives each figure once, and names only a release. These are the same runs in full, with their commits, seeds and comparisons.
+
+## Rules for the whole fleet
+
+    safezone-lab backtest --scenario NAME-entropy --coordinators 3 --seed 201      # and NAME-correlation
+
+800 simulated sites for 20 minutes, 20 to 200 ms away, at `e6dd074e`, but for the row of hovers and adversaries, which has seed 73519 at `905e2b19`. Each figure is the worst of its [scenarios](../docs/internals/scenarios.md) on both statistics, with one seed. No promise broke.
+
+| Case | Scenarios | Messages | Target |
+|---|---|--:|--:|
+| Calm | `calm`, `drain` | 0.116 | 0.16 |
+| … with a 30 s lease | `calm --lease 30s` | 0.040 | 0.06 |
+| … with 8 sites down, or one that keeps dropping out | `sites-down`, `flapping` | 0.117 | 0.17 |
+| A crossing and its recovery | `slow`, `surge`, `step` | 0.134 | 0.22 |
+| A crossing every minute or two | `waves`, `shallow` | 0.247 | 0.30 |
+| The limit at the value's median | `median` | 0.367 | 0.38 |
+| Hovers and adversaries | `hover`, `square-wave`, `opposing`, `pinned` | 0.674, and **1.07 ×** push's bytes in `hover` | 0.69, and 1.05 × |
+| … with `for = "1m"` | `hover --for 1m` | 0.115 | 0.15 |
+| … with `recover_at` 5% from the limit | `hover-recover` | 0.116 | 0.16 |
+| … under loss, with distant coordinators | `hover --loss 1% --coordinators-apart 70ms` | **1.03** | |
+| The worst 10 s of any, with no loss | | 1.62 | 2.0 |
+| 64 rules, of which 3 cross and 1 hovers | `many-rules` | 0.687, and 161 bytes | 0.69, and 250 |
+
+| Median alert | Correlation | Entropy | Target |
+|---|--:|--:|--:|
+| A smooth crossing (`waves`) | 0.22 s | 0.17 s | |
+| A jump at one site (`jump-one`) | 0.29 s | 0.12 s | 0.35 s |
+| A jump at all sites (`jump`) | 0.22 s | 0.32 s, and **0.37 s** with seed 202 | 0.35 s |
+| `hover` | 0.76 s | 0.72 s | |
+
+One seed flatters: over five, [an earlier build](earlier-figures.md#rules-for-the-whole-fleet) **missed the targets for `median` and for 64 rules**, calm ones with short windows included. Those runs have not been repeated.
+
+## Many keys
+
+800 uneven sites at 150,000 records a second, with [long-tailed customers](../docs/internals/scenarios.md#a-million-customers), from a cold start. Every answer was checked.
+**In the fourth row the first status took 3.3 s, so about 5,000 alerts were [0.3 s late](../docs/known-issues.md).** No other promise broke.
+
+    scripts/long-tail-table.py --seed 73511 --keys 100000 --sample 1 --push-sample 3 --seconds 600 --for 1m day
+
+Each row is one run on that fresh seed, at `905e2b19`. Push's bytes are scaled up from one key in 3 of 100,000, and one in 15 of a million.
+**A sample overstates the product's bytes and understates its messages.** [The journal](replies-that-wait.md) says why, and where the bytes go.
+
+| Case | Sample | Minutes | Messages | Target | Bytes | Push's | Part of push's | Target |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 100,000 keys, `for = "1m"` | all | 10 | 0.296 | 0.34 | 146 | 1,581 | 0.093 | 0.125 |
+| 100,000 keys, within 3 s | all | 5 | **2.05** | 2.0 | 554 | 5,415 | 0.102 | 0.125 |
+| A million, `for = "1m"` | all | 5 | **0.361** | 0.34 | 734 | 6,423 | 0.114 | 0.125 |
+| A million, within 3 s | 1/5 | 5 | **2.04** | 2.0 | 1,742 | 14,570 | 0.120 | 0.125 |
+| A million with `for`, and a tenth failing (`keys`) | 1/15 | 10 | 0.279 | 0.34 | 1,367 | 5,432 | 0.25 | 0.5 |
+| … a scan of five million (`scan`) | 1/15 | 10 | 0.280 | 0.34 | 833 | 5,367 | 0.16 | 0.33 |
+| … 70% of the sites failing (`sites`) | 1/15 | 10 | 0.299 | 0.34 | 5,952 | 5,919 | 1.01 | 1.1 |
+
+The cold start weighs twice as much in five minutes as in ten. With one key in 7 for ten minutes, the third row has 0.280 messages and **0.127** of push's bytes.
+
+With all of the million keys, the window and those five minutes replay within 700 s on 32 cores that other replays share, and took 37 GiB at `82de5733`. The target is 20 minutes and 64 GiB:
+
+    safezone-lab long-tail --seconds 600 --seed N | safezone backtest --cells - --sites 800 --step 1s \
+        --statistic mean --above 0.05 --min-records 1000 --window 5m --for 1m --json
+
+### The leader
+
+It was timed [alone](../docs/internals/bench.md#the-leader-alone) with all million keys and seed 4711, on eight quiet cores of an AMD EPYC, three times at `684851ea`. Its start is the first 18 s, and the rest is 18 to 36 s more.
+
+| One rule | Cores | Longest step, ms | Cores at its start | Longest step then | Peak GiB |
+|---|--:|--:|--:|--:|--:|
+| Target | 1 | 50 | 1 | 50 | 4 |
+| `for = "1m"` | 0.26 to 0.32 | 37 to 45 | **1.6 to 1.8** | **157 to 206** | 1.5 |
+| Within 3 s | 0.86 to 0.94 | **51 to 65** | **2.8 to 3.3** | **207 to 306** | 1.8 |
+
+In that start, with full windows and no mirror, **the second rule had no status for 4.8 s, and so alerted late**, although the leader's work took no simulated time.
+
+### By kind of rule
+
+    scripts/rule-kinds-table.py --seed 73512 --sample 3 scenarios/rules/target.toml scenarios/rules/kinds.toml
+
+Each rule ran alone for ten minutes from a cold start, on 800 sites with eight away and 1% loss. Single figures are of that command at `905e2b19`, scaled up from a third of 100,000 customers.
+Ranges are over three seeds at `6fe99e96`, from one in 16. No answer was wrong.
+
+| Rule | Messages | Bytes | Part of push's (target 0.125) |
+|---|--:|--:|--:|
+| An error ratio of 5%, or the same as a quantile | 0.16–0.18 | 105–109 | 0.09–0.10 |
+| One of 30%, within 3 s | 0.71–0.72 | 138–141 | 0.04 |
+| A burn rate | 0.13 | 49–51 | 0.02 |
+| A count of errors that about one key in eight exceeds | 0.37 | 336 | **0.29** |
+| A rate of errors that about one in ten does | 0.39 | 323 | **0.28** |
+| `rate()` below 10 | 0.16 | 179 | **0.17** |
+| `count()` below 1 | 0.13 | 44–46 | 0.04–0.05 |
+
+### Ten thousand customers
+
+`safezone-lab backtest --scenario customers --duration 600s --seed 73519 --for 1m` (or `0s`) at `905e2b19`, with 800 sites and every key replayed.
+
+| Case | Messages | Target | Bytes | Target |
+|---|--:|--:|--:|--:|
+| `for = "1m"` | 0.198 | 0.25 | 47 | 60 |
+| within 3 s | 0.860 | 2.0 | 161 | 186 |
+
+Push sends fewer *messages*: 0.111 with `for`, and 0.667 without. The gain is in bytes. [The suite](../docs/internals/bench.md#the-suite) has tighter targets for customers, such as 0.17 and 0.80 messages over 20 minutes, and has not been run on this release.
+
+## On many machines
+
+**The target of a million customers under ten rules is missed:** no answer was found wrong, but some were late.
+
+    safezone-lab testbed plan plan --hosts … --coordinators … --observers … --sites 800 \
+        --scenario target --duration 12m --coordinators-apart 70ms --seed 9417
+
+[The test bed](../docs/internals/testbed.md) ran 800 sites at 125 million records a second, with TLS and fsync, 20 to 200 ms from the coordinators, with 1% loss and eight sites away.
+There were 160 virtual AMD EPYC machines of two cores, and coordinators of eight, whose traffic went through tunnels that use those cores.
+Such machines differ in speed by up to a factor of two, and **these coordinators seem to have been of the faster kind**. It is one run, at `ce1326cf`, in which one customer in 200 is judged. It had no pairs.
+
+| A million customers, ten keyed rules and a plain one | Calm | Crossings | Storm | Faults |
+|---|--:|--:|--:|--:|
+| messages | 4.7 | 4.8 | 5.4 | 6.4 |
+| bytes | 2,478 | 2,572 | 4,621 | 3,726 |
+| the leader's cores | 1.9 | 2.0 | 2.7 | 2.4 |
+
+| The longest time with no answer, s (target 2) | The plain rule | The keyed rule with no `for` | The nine with a `for` |
+|---|--:|--:|--:|
+| Calm, and crossings | 0 | 0 | 0 |
+| Eight sites are cut off at once | 1.0 | **4.8** | 1.4 |
+| A storm of 10,000 customers | 0 | **2.9** | 0 |
+| One site returns as another leaves | 0 | **4.1** | 0 |
+| The leader is killed | 1.8 | **7.2** | **7.7** |
+| … is paused | 1.7 | 2.0 | 1.9 |
+| … loses power | 1.7 | **2.5** | **3.9** |
+| 80 sites restart, eight at a time | 0 | **5.9** | **2.7** |
+
+The checker found **14 late answers**, by at most 2.7 s. None of 549 incidents was missed or false. The 2,256 cuts that it could check matched, and 72 it could not. **31 healthy sites were briefly called missing**, 30 of them in takeovers.
+The 75 alerts with no `for` took a median of 2.3 s, and at most **3.4 s**. A site took 0.08 cores on average and at most 661 MiB, and the leader 11.1 GiB. [The journal](where-the-time-goes-after-the-mends.md) sets each phase beside its limit.
+
+**An earlier build [collapsed](where-the-time-goes.md#what-the-first-run-showed) on coordinators of the slower kind**, and gave wrong answers. The causes that were found are mended, but no run on such machines has followed.
+**No size has been shown to keep every promise on many machines.**
+
+## A site
+
+    safezone-lab bench-site kestrel --duration 610s       # or many-rules
+
+150,000 records a second of NDJSON, with fsync, until the window is full. One run each, on three busy cores of a virtual AMD EPYC, at `e6dd074e`.
+
+| | 2 rules | 64 rules | Target |
+|---|--:|--:|---|
+| bytes a line | 253 | 381 | |
+| cores | 0.105 | 0.169 | 0.2 |
+| MiB | **35** | 71 | 32, and 128 |
+| acknowledgement p99, ms | 11.4 | 13.9 | twice the next row, plus 5 |
+| a bare write and fsync, p99, ms | 9.4 | 9.6 | |
+| log bytes a record | 2.9 | 9.1 | 12 |
+| restart after `kill -9`, s | 0.27 | 0.45 | 2 |
+
+[A slower machine](earlier-figures.md#a-site) can take 2.5 times the processor time, and **miss the targets for it**.
+
+    safezone-lab bench-site customers --customers 1000000 --rules 3 --duration 315s
+
+Rules that are grouped by customer, at the same rate, with a full window of 5 minutes and Zipf keys. Every group's sums are checked, before and after the restart.
+One run each, all three at once on four cores of a busy virtual AMD EPYC, beside a compiler (`e0c7d396`).
+
+| Rules × customers | 3 × 1,000,000 | 20 × 100,000 | 20 × 1,000,000 | Target |
+|---|--:|--:|--:|---|
+| cores | 0.19 | 0.19 | 0.29 | 0.3 for the last |
+| peak MiB | 493 | 287 | [**854**](site-processor-time.md#memory-has-grown-with-mimalloc) | 500, 300 and 800 |
+| acknowledgement p99, ms | 22 | 18 | **32** | the next row, plus 15 |
+| a bare write and fsync, p99, ms | 12 | 12 | 13 | |
+
+On four quiet cores, the first of those restarts after `kill -9` in 0.5 s just after a checkpoint, and **1.4 s** just before the next, against a target of 1 s. 0.2.0 took 1.4 and 3.1 s.
+Its peak memory was then **531 MiB**, and 0.2.0's 502. Each is the median of three runs, by [this method](quick-restart.md).
+
+With `--rate 6000000 --batch 5000 --connections 24 --duration 10s`, and the site held to 8 quiet cores of that kind, the first takes all 6.0 million records a second, against a target of 5.
+In three runs it used 4.1 to 4.5 cores and up to 654 MiB, sealed every tick, and acknowledged with a p99 of 21 to 35 ms.
+
+These are processor seconds for a million records of NDJSON, beside DuckDB, which groups the same lines from a cached file on one thread. Each is the median and range of three runs on fresh data,
+on four cores of a machine whose other cores ran other benchmarks. The script is not in this repository: [the journal](site-processor-time.md) describes it.
+
+| | 0.1.0 | Now | Times DuckDB's | Target |
+|---|--:|--:|--:|---|
+| 20 rules, 100,000 keys | 10.1 (7.0 to 10.1) | 1.55 (1.37 to 1.65) | **1.9** (1.7 to 2.1) | 1.5 times |
+| 3 rules, 1,000,000 keys | 4.3 (3.0 to 4.6) | 1.45 (1.06 to 1.49) | **1.9** (1.8 to 2.3) | 1.5 times |
+| nested lines of 1 KB | 3.1 (2.4 to 3.3) | 1.69 (1.29 to 1.87) | **1.0** (0.9 to 1.1) | 0.8 times |
+| batches of 10, at 20,000 records a second | 29.5 (29.0 to 30.4) | **20.4** (13.7 to 20.5) | | half of 0.1.0's |
+
+    scripts/ingest-cost.py target/release/safezone --seconds 4
+
+| Processor seconds for a million records, the median of three runs on a busy machine | 0.1.0 | Now | Target |
+|---|--:|--:|---|
+| flat NDJSON | 1.07 | 0.90 | |
+| OTLP JSON | 7.37 | 1.30 | a quarter |
+| text, with `tail` | 2.42 | **1.27** | a third |
+
+    safezone-lab bench-site kestrel --format arrow --rate 3000000 --batch 30000 --duration 30s
+
+Fed Arrow, one site sustains 3.0 million records a second. That is 17 million for each core of a machine with 32 (`5dc21c9`), and **7.9** on that slower one, against a target of 10.
+
+### A pair
+
+    safezone-lab bench-site kestrel --duration 20s --pairs
+    safezone-lab bench-site customers --customers 1000000 --rules 3 --duration 120s --pairs
+
+150,000 records a second. One run each, of a development build, with both members on the same four cores and the same disk of a busy machine (`b743902a`). **No pair has been measured on two machines.**
+
+| | A lone site | A pair | A pair with 1,000,000 keys | Target |
+|---|--:|--:|--:|---|
+| acknowledgement p99, ms | 8.3 | 10.2 | 17.2 | twice a lone site's |
+| the slowest one after `kill -9` of the active member, s | | 0.48 | 0.26 | 2 |
+| the slowest one in its clean stop, s | | 0.07 | 0.18 | 0.5 |
+| an empty member catches up, s | | 0.2 | 3.3 | 60 |
+| acknowledgement p99 meanwhile, ms | | 7.8 | 13.4 | |
+
+Under a lighter load, a pause of the active member stopped input for 0.7 s, and a crossing fired within 0.9 s through a kill, pause or stop of either. A pair sent the coordinators 1.002 times a lone site's bytes.
+[The journal](pairs.md#on-real-processes) has those runs.
+
+## Failovers and storms
+
+    safezone-lab bench-failovers --seed 102 FLAGS
+
+[Simulated](../docs/internals/bench.md) at `b123c156`, or `4510a915` for the rows of three runs: 800 sites, 1% of them unreachable, 1% packet loss, and the coordinators 70 ms apart. No answer was wrong, and one run of the second row was late. Times are the median and the worst.
+
+| Flags | A change | No rule answers for | A site's bytes beyond `--no-fault` |
+|---|--:|--:|--:|
+| *Target* | 3 s for 99%, and 4 s | 1 s | 2 kB |
+| `--runs 12` | 0.93, 2.51 s | **1.13, 1.58 s** | 1.5 kB |
+| `--runs 6 --keys 100000 --crossing 100` | 2.31, **3.15 s** | 0.73, **1.28 s** | **2.2 kB** |
+| `--runs 3 --keys 1000000 --crossing 100` | 1.82, 2.20 s | 0.56, 0.62 s | **2.03 kB** |
+| `--runs 6 --keys 100000 --crossing 10 --busy 5000 --sites 100 --missing 1` | 2.03, 2.35 s | 0.73, **1.09 s** | **2.2 kB** |
+| `--runs 3 --keys 100000 --crossing 100 --sites 4000 --missing 40 --message-us 50` | 2.09, 2.77 s | 0.76, 1.00 s | |
+| `--runs 3 --sites 10000 --missing 100 --message-us 50` | 2.13, 2.60 s | **1.31, 1.39 s** | |
+
+**The second and fourth rows no longer hold:** at `ce1326cf` most of their keys [wait for the absent sites](bugs/key-that-crosses-in-a-takeover-waits-for-an-absent-site.md), which return after 7 s. The other rows with keys have not been run again.
+The last two charge the leader [what a message really takes](overload.md#what-a-message-costs). **At the default of 120 µs, their changes take 5.0 and 6.2 s**, and the last calls healthy sites missing.
+In the rows with six runs or more, etcd loses its leader too in half of the runs, and takes 0.5 to 0.8 s to elect another.
+
+### A storm of keys
+
+    python3 checks/mass_change.py NEW_FOLDER --keys 1000000 --no-pages
+
+A million keys cross at once, on real processes with four sites and 32 quiet cores. These are the ranges of three runs of each build, taken in turn. Every key was right.
+
+| Seconds | 0.2.0 | Now (`ceaa1bae`) | Target |
+|---|--:|--:|--:|
+| The last key is in the event stream after | 12.8 to 14.5 | **9.7 to 11.9** | 5 |
+| A new key of that rule is, after | 4.6 to 6.3 | **3.2 to 3.7** | 3 |
+| The rule has no status, in the storm | 9.1 to 11.2 | **6.5 to 7.9** | |
+| … at a takeover while all keys fire | 8.8 to 9.7 | **3.5 to 3.8** | 1.5 |
+| … while all recover | 5.4 to 8.3 | **7.6 to 8.0** | |
+
+Three runs of a later build took 10.2 to 13.1 s for the last key. With `--keys 300000 --kill-in-storm`, one run had a new key at both receivers after 2.8 s.
+[The journal](storms-side-by-side.md) says where the time goes. Smaller storms, and restarts of all coordinators, were [last timed on an earlier build](earlier-figures.md#a-storm-of-keys-at-b123c156).
+
+### Pages in a storm
+
+    cargo bench -p safezone-notify --bench storm -- 1000000 [alertmanager|batches|webhook] [--takeovers]
+
+The pager alone, a leader and a standby in one process. It was a test build, on three cores of a busy machine, in one run each. Its store is in memory and commits 50,000 changes a second, and the receivers are stand-ins that answer at once.
+
+| Receiver | Keys | Takeovers | Of the storm's pages | A new incident of that rule takes at most |
+|---|--:|---|---|--:|
+| Alertmanager, at `282028e6` | 100,000 | none | all after 3.8 s | 0.05 s |
+| | 1,000,000 | none | all after 50 s | 0.49 s |
+| Alertmanager, at `17f2d31e` | 1,000,000 | every 3 s | 494,000 in 120 s | 0.74 s |
+| `--webhook`, at `17f2d31e` | 1,000,000 | every 3 s | 41,000 in 120 s | 2.9 s |
+
+With a million keys the process took 3.4 to 3.7 GiB. Each change there has a record to itself, which those of a real storm share. [The journal](pager-cells.md#figures) has more.
+
+## Queries
+
+    SAFEZONE=$PWD/target/release/safezone cargo test --test fleet query::measure -- --ignored --nocapture --test-threads 1
+    cargo test --release -p safezone-query scale -- --ignored --nocapture
+
+The targets at 800 sites with full windows are 2 s and 5 kB a site for a top 10, and 1 s for one customer. One machine cannot hold that, so it is measured in three parts, with no loss.
+Times are of five calls on an idle 32-core AMD EPYC virtual machine, and include the 0.4 to 0.9 s until the query's tick has ended.
+
+- **One site** has a full window: 90 million records of a million customers, in the page cache.
+- **800 processes** have 5,000 records each, and are 20 to 200 ms away.
+- **800 stand-ins** have full windows of a million customers, in one process. Their bytes are those of the busiest site, both ways, without the query's own text of about 100.
+
+| The question | One site | 800 processes | 800 stand-ins |
+|---|--:|--:|---|
+| One customer's error ratio, from a running rule | 0.54–0.79 s | 0.70–1.02 s | |
+| The ten with most errors, likewise | 0.54–0.91 s | 0.86–1.18 s | 921 bytes, proved |
+| The ten highest ratios of 1,000 records or more, likewise | 0.67–1.05 s | 1.33–1.58 s | 2,214 bytes, all found, **not proved** |
+| One customer's latency, from the logs | **1.5–1.6 s** | 0.62–0.63 s | |
+| The ten with most bytes, from the logs | **3.6–5.4 s** | 0.85–0.90 s | |
+
+With 10,000 records or more, the stand-ins' highest ratios are proved. A site that is down, and still has its lease, adds up to 1.4 s.
+`explain` reads the logs too, and takes 1.0 to 1.2 s at such a site for one customer by origin and status (`explain::measure`).
+
+## Edits and tables
+
+With 5,000 keys firing at four sites, `scripts/edit-costs.py` counts 277 bytes in 18 s at the busiest site. An edit of a comment, of a label that no rule reads, or of the set of sites makes that 385 to 430, and restates no group.
+
+    scripts/edit-costs.py target/debug/safezone --table
+
+The table has a million random names of 12 bytes, of which 100,000 have limits. Three coordinators on etcd and four sites share three busy cores of a virtual AMD EPYC. Bytes are framed, both ways, at the busiest site in 18 s.
+
+| Edit | The call takes | Bytes | Target |
+|---|--:|--:|--:|
+| None | | 30 | |
+| A million rows, into an empty table | 4.1 s | 1,196,044 | |
+| One row's limit | 14 ms | 94 | under 200 |
+| One row's owner | 23 ms | 28 | |
+| Every row's owner, and one limit | 3.3 s | 339 | |
+
+    safezone-lab long-tail --sites 50 --sample 10 --seconds 630 | safezone backtest --cells - --sites 50 --step 1s \
+        --statistic mean --above 0.05 --min-records 1000 --window 5m --for 1m --table limits=FILE.csv --json
+
+With limits from 1 to 20% for a random tenth of the million keys, the steady traffic (beyond a run of `--seconds 330`) is 86.9 bytes, against 86.5 with one limit for all. The target is twice that.
+Each site is also sent 505 kB once, which **has not been measured at 800 sites**.
+
+## Against Prometheus
+
+    safezone-lab bench customers --prometheus --format arrow --fill 310s --duration 130s --seed N \
+        --customers 10000 --sites 160 --rate 8000        # and 100000, 60, 20000
+
+A lone coordinator and Prometheus 2.42 watch the same real sites, with one rule that has `for = "1m"`. These are the ranges of seeds 5211 to 5213, on 32 quiet AMD EPYC cores, at `e552eec8`.
+No promise broke, and Prometheus's values were the oracle's.
+
+| | safezone | 0.1.0 | Prometheus | Part, at worst | Target |
+|---|--:|--:|--:|--:|--:|
+| 10,000 customers at 160 sites: bytes | 33 to 36 | 68 to 121 | 6,066 to 8,028 | 1/172 | 1/100 |
+| … central cores | 0.033 to 0.036 | 0.030 to 0.031 | 5.0 to 6.1 | 1/138 | 1/50 |
+| … central MiB | 54 to 58 | 62 to 81 | 7,745 to 9,659 | 1/144 | 1/50 |
+| 100,000 customers at 60 sites: bytes | 91 to 98 | 910 to 947 | 53,323 to 56,256 | 1/576 | 1/100 |
+| … central cores | 0.033 to 0.036 | 0.038 to 0.039 | 12.0 to 12.4 | 1/346 | 1/50 |
+| … central MiB | 57 to 59 | 195 to 212 | 25,395 to 27,330 | 1/428 | 1/50 |
+
+With 100,000 customers Prometheus made only 55 to 62% of its evaluations, and never alerted for 7 of 27 crossings. The fleets are this small because it does not fit a larger one on that machine.

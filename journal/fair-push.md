@@ -50,7 +50,7 @@ On `many-rules`, with `--sites 40 --seed 301`, push fell from 1,052 to 560, and 
 The first row took 30 minutes of processor time and 13 GB, so it was run on one seed. The README and the performance page give the worst of five seeds, and
 their figures for push are the earlier ones times the ratios of this table. The bad days were not run again, and take the ratios of the ordinary days.
 
-The suite's targets were not moved, so [several are now missed](../docs/performance.md#ten-thousand-customers). In a hover the product sends more bytes than push does.
+The suite's targets were not moved, so [several are now missed](../docs/performance.md#many-keys). In a hover the product sends more bytes than push does.
 
 ## What is left
 

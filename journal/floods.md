@@ -1,7 +1,7 @@
 # Floods of keys
 
 Anyone on the internet can choose a rule's keys, by choosing a `Host`. The aim: a flood of keys, long or many, from requests or from a lying site, leaves at most
-new keys unwatched, says so, and names the site. [groups.md](../docs/groups.md#too-many-keys) has the result.
+new keys unwatched, says so, and names the site. [groups.md](../docs/internals/groups.md#too-many-keys) has the result.
 
 ## The problem
 

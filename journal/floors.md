@@ -48,7 +48,7 @@ second to send a packet again. [At 0.5% loss](full-scale.md) it did not come abo
 
 etcd's leases were not tried: measurements made before this project put their expiry at 2.4 to 4.3 s when etcd's leader dies too.
 Standbys watch the leader's pulse instead, and gather their first cut while etcd elects. The worst case adds up to
-[2.8 s](../docs/guarantees.md#the-time-budget), which is why a beat is 1.5 s and no longer.
+[2.8 s](../docs/reference/edge-cases.md#the-worst-case), which is why a beat is 1.5 s and no longer.
 
 A new leader inherits no floors. Replicating them would save one resync, about four messages a site, at each failover, and would
 put every report through the store.

@@ -5,7 +5,7 @@ not. `last_cut` was set when a cut was *started*, so after a clock step a cut fo
 leader served SAFE for 53 s at 50 times the limit. Why SAFE could be trusted spanned about 15 files, and nothing was asserted.
 
 **The choice.** Make the invariant data. `covered_through` moves only on a completed cut or a proof, and the read lease ends a deadline
-after it. [docs/safety.md](../docs/safety.md) has the argument. The options below were weighed on paper unless they have figures.
+after it. [docs/internals/safety.md](../docs/internals/safety.md) has the argument. The options below were weighed on paper unless they have figures.
 
 | Question | Chosen | Not chosen |
 |---|---|---|
@@ -72,5 +72,5 @@ ends a wait. And a wait goes on for as long as the site that caused it is missin
 
 ## Size
 
-The files that docs/safety.md names hold about 800 lines without comments. The crate as a whole did not shrink, though that was the aim. It has about three times
+The files that docs/internals/safety.md names hold about 800 lines without comments. The crate as a whole did not shrink, though that was the aim. It has about three times
 the lines and twice the constants that it had at 25d0f9c, since it took on keyed rules, the fleet's time, screening of sites and a wire format of its own.

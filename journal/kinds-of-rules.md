@@ -1,7 +1,7 @@
 # Every kind of keyed rule
 
 **The problem.** The ledger's policy had been tuned on one rule, a 5% error ratio, in a whole fleet. [On 800 real sites](run-at-the-target.md), two totals and a 30% ratio with the 3 s deadline never settled.
-[The performance page](../docs/performance.md#by-kind-of-rule) has the results now.
+[The performance page](../docs/performance.md#many-keys) has the results now.
 
 ## How it was measured
 

@@ -2,7 +2,7 @@
 
 **The problem.** A rule for each customer does not scale: each has its own reference, floors and cuts. Push does scale, but sends every key
 that changed. On the `customers` scenario that is 1,359 bytes a second from each site even with `for = "1m"`. The aim was a twentieth of
-push's bytes, for few more messages, with every group exact. [docs/groups.md](../docs/groups.md) says how it works now.
+push's bytes, for few more messages, with every group exact. [docs/internals/groups.md](../docs/internals/groups.md) says how it works now.
 
 ## The result
 

@@ -4,7 +4,7 @@
 most had one cause: a key was calm unless something remembered to look at it. A quiet key could stay SAFE over a crossing with no fault at all.
 
 **The choice.** A prover only says what it knows of each key at a tick, and one kernel owns cuts, alerts and how long a status is served. A key is open
-until a round settles it, and a plain rule is one key. [docs/safety.md](../docs/safety.md) has the argument. Patching the keyed kernel was not tried,
+until a round settles it, and a plain rule is one key. [docs/internals/safety.md](../docs/internals/safety.md) has the argument. Patching the keyed kernel was not tried,
 since each patch would have been a copy of a guard that the plain one already had.
 
 The kernel is 1,501 lines, or 1,113 without comments and blank lines. The provers have 407 and 1,498 on that second count. `protocol` as a whole

@@ -11,7 +11,7 @@ So put a **relay** in front of each 1,000 sites. To its sites it is a leader, an
 - A cut names each relay's total and a digest of its list of sites, which the relay stores and serves.
 - A relay's heartbeat carries its oldest site's lease, so promise 4 holds.
 - The extra hop must come out of the 3 s. With relays beside their sites it is about 50 ms each way, which takes the 200 ms that
-  [the budget](../docs/guarantees.md#the-time-budget) has to spare. Otherwise the beat shortens, and a hover costs that much more.
+  [the budget](../docs/reference/edge-cases.md#the-worst-case) has to spare. Otherwise the beat shortens, and a hover costs that much more.
 - Each site links to two relays, since losing one must cost no more than losing a coordinator. That needs the most new design.
 
 None of this is built.

@@ -5,6 +5,12 @@ One file for each: how it showed, its cause, the fix and its test. [What the fix
 [Testers](../testers.md) then attacked the programs, and each fix that came of that. [Others](../testers-of-ff81bee6.md) did so with `ff81bee6`.
 A name such as `bad_sector_stops_site`, given as a bug's reproduction or with how it showed, is that of a script of a tester or an outside review. Those scripts are not in this repository. Each file names the tests that are.
 
+## Leads
+
+[Some leads](../testers-of-ff81bee6.md#leads-that-are-left) were seen once, or only read in the code. So were [a few more](../fixes-after-f9bd6531.md#seen-and-not-traced), and [the latest](../fixes-after-eda14fda.md#leads-of-its-testers).
+No test needs [the kernel's own limit on a status while a key is open](../planted-bugs.md#after-the-five-redesigns), since the prover has one too.
+What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the expected failure `a_log_that_has_lost_only_its_last_batch_beside_a_damaged_disk_is_found_to_lose_it`.
+
 ## Open
 
 - [A site that is added blinds low totals](added-site-blinds-low-totals.md)

@@ -12,7 +12,7 @@ It then rightly doubted the site's input for a window. A leader forgets its prob
 
 **The fix.** A leader that has been out of touch with a majority for 0.3 s does not take an unanswered probe for proof that a process has gone. It only believes a new process later, never sooner.
 
-**What it does not cover.** If the standbys fall silent after the probe was sent and before a slow answer has passed them, the clone can still be believed. The doubt is then the window that [the guarantees](../../docs/guarantees.md#when-an-answer-may-be-late) allow for a clone that was believed.
+**What it does not cover.** If the standbys fall silent after the probe was sent and before a slow answer has passed them, the clone can still be believed. The doubt is then the window that [the guarantees](../../docs/reference/edge-cases.md#when-an-answer-may-be-late) allow for a clone that was believed.
 
 **The cost.** While pings between the coordinators are being lost, a site that has restarted can be believed one probe later, which is 0.35 s.
 

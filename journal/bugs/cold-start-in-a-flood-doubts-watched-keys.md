@@ -5,7 +5,7 @@
 Found by the outside check in `checks/`.
 
 **How it shows.** In `checks/groups.py --seed 5403` at de9477f5, all three coordinators were killed for 5 s while one site was turning made-up keys away. A customer that the site had watched since before the flood fell silent meanwhile.
-It should have been SAFE and pending. It was UNCERTAIN with `too_many_groups` for 10 s, which was its rule's `for`. [The guarantees](../../docs/guarantees.md#when-an-answer-may-be-late) allow that only for keys that are unwatched or new.
+It should have been SAFE and pending. It was UNCERTAIN with `too_many_groups` for 10 s, which was its rule's `for`. [The guarantees](../../docs/reference/edge-cases.md#when-an-answer-may-be-late) allow that only for keys that are unwatched or new.
 No page was late or lost for it.
 
 **The cause.** The store says only which rules had unwatched keys, and not which keys those were. A leader with no read lease to go by takes any key of those rules to have been one.

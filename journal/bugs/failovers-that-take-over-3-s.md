@@ -1,6 +1,6 @@
 # Three kinds of failover take over 3 s
 
-**Open.** Found by an outside review of the exceptions in [the guarantees](../../docs/guarantees.md#when-an-answer-may-be-late), which excuse all three. There was no time to try a fix.
+**Open.** Found by an outside review of the exceptions in [the guarantees](../../docs/reference/edge-cases.md#when-an-answer-may-be-late), which excuse all three. There was no time to try a fix.
 
 | What happens | Why | What a fix needs |
 |---|---|---|

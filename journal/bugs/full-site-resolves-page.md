@@ -11,7 +11,7 @@ Found by a tester who followed other testers' leads, on real processes.
 A window later its page resolved, although 95% of its requests still failed and no site was missing. The status stayed UNCERTAIN with `too_many_groups`, and `SafezoneUncertain` was open.
 The rule's own alert does that only with `resolve_on_partial`. A `SafezonePartialFinding` does it with no option. Without the made-up keys, the page stayed open.
 
-**The promise.** A page does not [resolve during its incident](../../docs/guarantees.md#wrong-and-late).
+**The promise.** A page does not [resolve during its incident](../../docs/reference/edge-cases.md#what-counts-as-wrong).
 
 **The cause.** A site that has turned a key away is left out of that key's findings. The finding was across and then back over the same sites, so `take` in `crates/notify/src/paging/findings.rs` took it for a turn.
 

@@ -1,6 +1,6 @@
 # A key that finds room stays UNCERTAIN for longer than the guarantees allow
 
-**Open.** Two histories that need opposite answers look the same, as is shown below. [The guarantees](../../docs/guarantees.md#when-an-answer-may-be-late) now say that such a key is UNCERTAIN
+**Open.** Two histories that need opposite answers look the same, as is shown below. [The guarantees](../../docs/reference/edge-cases.md#when-an-answer-may-be-late) now say that such a key is UNCERTAIN
 until it is back or its `for` is over, and the checker allows just that. The plans `770101483-shrunk` and `two-edits-prolong-the-doubt-after-a-flood` hold the product to it, and
 `a_key_that_finds_room_is_in_doubt_only_until_its_for_is_over` holds the checker to it.
 `a_key_that_fails_only_as_a_flood_ends_is_safe_while_it_waits` is expected to fail.

@@ -16,7 +16,7 @@
 
 Seed 7700010338 has no late change any more, under seven timings. Nothing is known to have mended it.
 
-[The budget](../../docs/guarantees.md#the-time-budget) also leaves less than TCP's 200 ms for a lost packet in a failover, if the coordinators are 11 to 25 or 51 to 80 ms apart.
+[The budget](../../docs/reference/edge-cases.md#the-worst-case) also leaves less than TCP's 200 ms for a lost packet in a failover, if the coordinators are 11 to 25 or 51 to 80 ms apart.
 
 **What is left to try.** A site could dial afresh when its link has been stuck, in place of waiting for TCP. A shorter beat would make room in the budget, for half as much traffic again or twice as much.
 

@@ -1,6 +1,6 @@
 # An outage that begins around a takeover or an edit is not paged while a site is missing
 
-**Partly fixed.** Found by [the outside check](../outside-check-of-the-ledger.md). [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allowed two minutes for it, and `checks/week.py` did not.
+**Partly fixed.** Found by [the outside check](../outside-check-of-the-ledger.md). [The guarantees](../../docs/paging.md) allowed two minutes for it, and `checks/week.py` did not.
 
 **How it shows.** Sales fall to nothing at all sites for 15 s, while one to three of 30 sites are down. Before `21335d69`, three weeks of three had such a page missed or late. After it, two of four did:
 

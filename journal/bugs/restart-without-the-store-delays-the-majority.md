@@ -1,7 +1,7 @@
 # A finding can be late if the majority returns with a coordinator that cannot read the store
 
 **Open**, as one of [the failovers that take over 3 s](failovers-that-take-over-3-s.md). Only the promise was changed. A coordinator that cannot read the store cannot tell whether it has helped to begin a term, so it must outwait any leader of an older one before it votes.
-[The guarantees](../../docs/guarantees.md#when-an-answer-may-be-late) now count it toward the majority only after those 2 s, and the simulator tells the checker so. Both plans pass under 300 timings.
+[The guarantees](../../docs/reference/edge-cases.md#when-an-answer-may-be-late) now count it toward the majority only after those 2 s, and the simulator tells the checker so. Both plans pass under 300 timings.
 
 ## As it was found
 

@@ -2,7 +2,7 @@
 
 **Fixed** by [the nine rules](../nine-rules.md). A missing site explains a silence only if the others were silent as it left. The second world below is now a stated bias. The rest of this file is from before that.
 
-A filter of each site's keys would end it for the keys that the missing site never had, at 80 MB for the target's fleet. [The guarantees](../../docs/guarantees.md#pages-while-sites-are-missing) allow it, and `checks/groups.py` does not.
+A filter of each site's keys would end it for the keys that the missing site never had, at 80 MB for the target's fleet. [The guarantees](../../docs/paging.md) allow it, and `checks/groups.py` does not.
 
 **How it shows.** In `checks/groups.py --seed 7311` at `bdcaadf5`, a customer fell silent 17 s after a site was killed. It had no partial finding and no page until that site was back.
 In a fleet where some site has always just left, every silent key is that late, and a shorter silence pages nobody.

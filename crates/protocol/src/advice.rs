@@ -1,4 +1,4 @@
-//! What a policy may tell the kernel. None of it can change a status: see docs/safety.md.
+//! What a policy may tell the kernel. None of it can change a status: see docs/internals/safety.md.
 
 use std::collections::BTreeMap;
 use std::fmt;

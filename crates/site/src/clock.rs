@@ -1,4 +1,9 @@
 //! Where a site gets the fleet's time when it starts, and what it does if it had to guess and guessed wrong.
+//!
+//! While it guesses, it removes nothing from its log and saves no checkpoint, so that it can write those batches again
+//! under their true ticks. Where it cannot, a guess that was behind steps forward, and its batches leave the window
+//! early. After a guess that was ahead, new batches share a tick until the time has caught up, and are dated by the
+//! true time.
 
 use std::io::ErrorKind;
 use std::path::Path;

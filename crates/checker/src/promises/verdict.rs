@@ -123,7 +123,7 @@ impl fmt::Display for Broken {
     }
 }
 
-/// Why an answer may be late although every site can be reached. Each is a row of `docs/guarantees.md`.
+/// Why an answer may be late although every site can be reached. Each is a row of `docs/reference/edge-cases.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Excuse {

@@ -1,4 +1,8 @@
 //! From an exporter's pages, one after another, to what each series has gained.
+//!
+//! `__observed__` is spread over eight points of its bucket, as `histogram_quantile` assumes. The `le` of the `+Inf`
+//! bucket is a number beyond the other bounds. `__mean__` is 1 for a counter whose name ends in `_sum`. Buckets with no
+//! `le` count as their `_count`, or as counters if there is none.
 
 use std::collections::{BTreeMap, HashMap};
 

@@ -3,6 +3,10 @@
 //! A line that `tail` sees appear is dated then, whatever it says, since many servers date a request by its start. Lines
 //! that have gathered unseen, while `tail` was away or in a server's buffer, are dated by the running maximum of their
 //! own times, within the time in which they gathered.
+//!
+//! `tail` is away whenever it has not reached the end of its logs for 2 s. A backlog goes in batches that each stand
+//! for a 50th of their age, from 0.5 to 2 s, and beyond ten minutes for a 300th. After a flush, what it has covered
+//! trails by that flush's span, until twice the span has passed with no other.
 
 use std::io;
 use std::time::SystemTime;

@@ -1,4 +1,4 @@
-//! The figures that are read at each scrape. docs/reference/metrics.md lists them for operators.
+//! The figures that are read at each scrape. docs/reference/metrics.md introduces them to operators.
 //!
 //! A replica with no read lease leaves out those of rules and sites, so that a stale value is a gap and not a flat line.
 //! Keys come from outside, so only a bounded number of groups get series of their own.

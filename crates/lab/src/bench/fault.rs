@@ -1,4 +1,7 @@
 //! The faults that a run can inflict, and what the checker is told of each.
+//!
+//! One is in force at a time. Delay and partitions come from a proxy inside the benchmark, so they need no root. A
+//! connection through it opens without a round trip.
 
 use super::Trial;
 use crate::clock;

@@ -1,4 +1,4 @@
-//! The form of a scenario file. `docs/reference/scenarios.md` describes it for people who write one.
+//! The form of a scenario file. `docs/internals/scenarios.md` describes it for people who write one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,7 @@
 //! Merges the hosts' records into the evidence of one run.
+//!
+//! With customers, the report has to draw every record again. It keeps the own sums only of the sites that the faults
+//! name, which take about 150 MB each.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -2,6 +2,9 @@
 //!
 //! The page of an incident is only a handle on the changes in the store, and is put into words as it is sent. So every
 //! replica can hold the pages of a million keys, and take them in as fast as they are stored.
+//!
+//! A page's labels must outlast an edit, so it has a style: the rule's label templates when it opened, and any cells of
+//! its row that they read. A page whose labels read a row leaves for a webhook only once a note has its style.
 
 use std::cmp::Reverse;
 use std::sync::Arc;

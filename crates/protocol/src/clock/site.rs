@@ -1,4 +1,7 @@
 //! A site's clock. It sits between the site's state machine and its links, and follows the coordinators.
+//!
+//! A site adds a reading to its first report on a link, to its answer to a probe, and to one report a minute. The
+//! coordinator answers only if that looks more than 100 ms off, so sound clocks cost no message.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! Keyed rules' statuses outlast a takeover. docs/safety.md gives the argument.
+//! Keyed rules' statuses outlast a takeover. docs/internals/safety.md gives the argument.
 //!
 //! A leader says in its view until when each rule's statuses are right whatever it has yet to read, and in which
 //! circumstances. The next one can serve them until then, for as long as it finds the same circumstances by itself. It does

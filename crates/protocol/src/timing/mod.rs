@@ -1,4 +1,4 @@
-//! The 3 s of the first promise, and the timings that follow from them. docs/guarantees.md has the table.
+//! The 3 s of the first promise, and the timings that follow from them. docs/reference/edge-cases.md has the table.
 
 pub(crate) mod cadence;
 

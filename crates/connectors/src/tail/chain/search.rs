@@ -1,4 +1,7 @@
 //! Finding a file that has been followed, wherever it has been put.
+//!
+//! If it is not among the rotations, the log's directory and those in, above and beside it are searched for a file with
+//! the log's stem, a number and the same content.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;

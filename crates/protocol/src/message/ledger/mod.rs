@@ -2,6 +2,11 @@
 //!
 //! They share one [`Stream`](super::stream::Stream). The leader writes [`Request`]s to it, and the site [`Frame`]s.
 //! Orders and reports only carry its bytes.
+//!
+//! Keys that share a bucket are still told apart, at the cost of more bytes. Where two of them have debts, a site
+//! states the larger with no id, and that counts against every key of the bucket. The hash is keyed by the name of the
+//! fleet's first site. That need be no secret, since a client that could forge a collision could as well send the other
+//! key.
 
 mod limits;
 pub(crate) mod own_limits;

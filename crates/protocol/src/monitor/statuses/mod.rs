@@ -1,4 +1,4 @@
-//! The kernel, which alone decides a status and how long it holds. docs/safety.md gives the argument.
+//! The kernel, which alone decides a status and how long it holds. docs/internals/safety.md gives the argument.
 //!
 //! A [`Monitor`] watches one rule over one set of sites. Its [`Prover`] says what it knows of each key, and a rule
 //! with no keys counts as having one. The invariants:

@@ -1,7 +1,10 @@
-//! The bytes of a ledger's [`Request`]s and [`Frame`]s. docs/internals/ledger.md says what each part costs.
+//! The bytes of a ledger's [`Request`]s and [`Frame`]s. docs/internals/ledger.md has the outline.
 //!
 //! Each end of a stream has a codec, which learns from all that the stream has carried. So every frame must be decoded
 //! once and in order, and a new stream needs new codecs. After an error the stream is of no more use.
+//!
+//! A reply names no bucket, and follows the order of its request. A bucket that the stream has lately spoken of is
+//! named by its place among those, and any other takes about 20 bits.
 
 mod abridged;
 mod arithmetic;

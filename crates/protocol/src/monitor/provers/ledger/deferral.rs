@@ -3,6 +3,10 @@
 //! A key that was calm at the last round cannot fire at this one. So the kernel can have the round while such keys are still
 //! open. Sites write their replies at once, and send them with their next reports. The round is then revised, before the
 //! next one opens, and a wait starts at the tick at which its key crossed.
+//!
+//! No reply waits about a key that has an alert. Nor does one in a round that is late or large, as sites come or go,
+//! while a key is unwatched, or if sites soon speak anyway. A site that restarts loses its reply, so a wait may start a
+//! round late. It then ends with a cut between rounds, which keeps its deadline.
 
 use std::collections::BTreeSet;
 

@@ -1,8 +1,11 @@
-//! Keys that have limits of their own. docs/internals/ledger.md explains how sites come to know them.
+//! Keys that have limits of their own.
 //!
 //! Each change of the limits makes an **edition**, which comes into force as a round opens. A site says which edition its
 //! statements are under. Its floors count for a key only if that key's limit has not changed since, so a site that is behind
 //! can cost traffic and time, and never a wrong status.
+//!
+//! A stream begins with a digest of the limits. A site that has the same goes on at once, so a failover sends none. Any
+//! other asks for all, and states nothing until it has them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

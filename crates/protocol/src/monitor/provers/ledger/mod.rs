@@ -1,4 +1,4 @@
-//! The prover of a keyed rule. docs/groups.md gives the method, and docs/internals/ledger.md the protocol.
+//! The prover of a keyed rule. docs/internals/groups.md gives the method, and docs/internals/ledger.md the protocol.
 //!
 //! It goes in rounds, one for each judged tick. The [`Book`] then holds every site's statements at that tick and at no
 //! later one, and only the buckets that have changed are judged again. The prover settles the open ones itself, and

@@ -1,4 +1,4 @@
-//! What the statements about one bucket prove, over the sites of a round. docs/groups.md gives the argument.
+//! What the statements about one bucket prove, over the sites of a round. docs/internals/groups.md gives the argument.
 
 use safezone_zones::{Condition, KeyZones};
 use smallvec::{SmallVec, smallvec};

@@ -1,4 +1,8 @@
 //! Following the sites as they come and go, and entering what they have stated in the book.
+//!
+//! A missing site's statements do not count, so the keys that it lent for are open until it is back. A key that fires
+//! stays on the others' floors. A site that returns after the round's tick joins the next round. One that has restarted
+//! no longer has its past ticks, so a key that had yet to be cut at such a tick starts its wait at the next one.
 
 use super::feed::Feed;
 use super::panel::Role;
