@@ -89,7 +89,7 @@ impl Costs {
 
     /// The sum of the most that each coordinator and each member of etcd held.
     pub fn central_rss_mib(&self) -> f64 {
-        self.peak_rss_kib.range(..Node::Site(0)).map(|(_, &kib)| kib).sum::<u64>() as f64 / 1024.0
+        self.peak_rss_kib.range(..Node::Partner(0)).map(|(_, &kib)| kib).sum::<u64>() as f64 / 1024.0
     }
 
     pub fn over(&self, ms: &Range<u64>) -> Cost {
@@ -97,7 +97,7 @@ impl Costs {
         let [packets, payload] = self.per_site_s(&self.kernel, ms);
         let tens = (ms.start..ms.end.saturating_sub(WORST_MS)).step_by(1000);
         let tens = tens.map(|from_ms| self.per_site_s(&self.link, &(from_ms..from_ms + WORST_MS))[0]);
-        let sites = self.cores(ms, |node| matches!(node, Node::Site(_)));
+        let sites = self.cores(ms, |node| matches!(node, Node::Site(_) | Node::Partner(_)));
         let coordinators = self.cores(ms, |node| matches!(node, Node::Coordinator(_)));
         Cost {
             seconds: seconds(ms),
@@ -109,7 +109,10 @@ impl Costs {
             site_cores_mean: sites.iter().sum::<f64>() / self.sites as f64,
             site_cores_max: sites.into_iter().fold(0.0, f64::max),
             leader_cores: coordinators.into_iter().fold(0.0, f64::max),
-            central_cores: self.cores(ms, |node| !matches!(node, Node::Site(_))).iter().sum(),
+            central_cores: self
+                .cores(ms, |node| matches!(node, Node::Coordinator(_) | Node::Etcd(_)))
+                .iter()
+                .sum(),
         }
     }
 

@@ -75,7 +75,7 @@ impl Meter {
     /// The traffic of the sites among `pids` to the ports that they dial. Empty where there is no `ss`.
     pub fn kernel(&mut self, pids: &[(Node, u32)], link_ports: &[u16]) -> Vec<Reading> {
         let by_pid = self.sockets.read(link_ports);
-        let sites = pids.iter().filter(|(node, _)| matches!(node, Node::Site(_)));
+        let sites = pids.iter().filter(|(node, _)| matches!(node, Node::Site(_) | Node::Partner(_)));
         sites
             .filter_map(|(node, pid)| {
                 let &(packets, bytes) = by_pid.get(pid)?;

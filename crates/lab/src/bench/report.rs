@@ -11,6 +11,7 @@ use safezone_protocol::Tick;
 use serde::Serialize;
 
 use super::cost::{Cost, Costs, seconds};
+use super::member_loss::MemberLoss;
 use super::meter::Reading;
 use super::prometheus::{Comparison, Observed};
 use super::silences::Silences;
@@ -58,6 +59,8 @@ pub struct Evidence {
     pub stretches: Vec<(String, Range<u64>)>,
     /// When rules had no answer, if they were polled closely enough to tell.
     pub silences: Option<Silences>,
+    /// What became of the pairs that lost a member.
+    pub member_losses: Vec<MemberLoss>,
     /// What Prometheus did, if it ran.
     pub prometheus: Option<Observed>,
 }
@@ -100,6 +103,9 @@ pub struct Report {
     /// The times when no replica answered for one. Only the test bed measures those.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unanswered: Option<Vec<Spell>>,
+    /// What became of the pairs that lost a member.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub member_losses: Vec<MemberLoss>,
     /// Every change of status, when a client first saw it.
     pub changes: Vec<Change>,
     /// The product beside Prometheus, if that ran.
@@ -125,7 +131,16 @@ pub struct Stretch {
 impl Evidence {
     /// Checks the promises, and works out the figures.
     pub fn judge(self) -> Report {
-        let Self { record, mut intake, readings, injected, mut stretches, silences, prometheus } = self;
+        let Self {
+            record,
+            mut intake,
+            readings,
+            injected,
+            mut stretches,
+            silences,
+            member_losses,
+            prometheus,
+        } = self;
         let mut verdict = promises::check(&record);
         verdict.broken.extend(silences.iter().flat_map(|silences| silences.broken(&record)));
         verdict.broken.sort_by_key(|broken| broken.at_ms);
@@ -161,6 +176,7 @@ impl Evidence {
             faults: injected,
             uncertain: timeline::uncertain_spells(&record, &changes),
             unanswered: silences.as_ref().map(Silences::spells),
+            member_losses,
             comparison: prometheus.map(|rival| Comparison::new(&record, &changes, &costs, rival)),
             changes,
         }
@@ -190,6 +206,7 @@ impl Report {
             bail!("{} promises were broken. The first was {first}", self.broken_promises);
         }
         ensure!(self.verdict.cuts_checked > 0, "no status with a cut was seen, so nothing was checked");
+        self.member_losses.iter().try_for_each(MemberLoss::ensure_kept)?;
         self.comparison.as_ref().map_or(Ok(()), Comparison::ensure_agreed)
     }
 }

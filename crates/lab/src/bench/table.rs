@@ -41,6 +41,7 @@ impl Display for Report {
             writeln!(f, "acknowledged    in {p50:.1} ms, p99 {p99:.1} ms; {} retries", self.retries)?;
         }
         writeln!(f, "faults          {}", self.faults.len())?;
+        self.member_losses.iter().try_for_each(|loss| writeln!(f, "  {loss}"))?;
         writeln!(f, "UNCERTAIN       {} spells", self.uncertain.len())?;
         for spell in self.uncertain.iter().take(LINES_PER_LIST) {
             let at_s = (spell.from_unix_ms as f64 - self.whole.from_unix_ms as f64) / 1000.0;

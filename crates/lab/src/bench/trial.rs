@@ -130,7 +130,7 @@ impl Trial {
     /// Begins the load of a site. Only one that was added to the cluster later needs this.
     pub fn feed(&mut self, site: usize) -> anyhow::Result<()> {
         let feed = Feed {
-            client: self.client(Node::Site(site))?,
+            clients: vec![self.client(Node::Site(site))?],
             encoder: Arc::clone(&self.encoder),
             start_unix_ms: self.start_ms,
             offset_ms: Feed::stagger_ms(site),
@@ -255,7 +255,16 @@ impl Trial {
         let injected =
             self.injected.into_iter().map(|(at_ms, fault)| (at_ms, format!("{fault:?}"))).collect();
         Ok((
-            Evidence { record, intake, readings, injected, stretches, silences: None, prometheus: None },
+            Evidence {
+                record,
+                intake,
+                readings,
+                injected,
+                stretches,
+                silences: None,
+                member_losses: Vec::new(),
+                prometheus: None,
+            },
             self.cluster,
         ))
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use safezone_lab::scenario::Options;
-use safezone_lab::testbed::{self, Assignment, Plan, Story};
+use safezone_lab::testbed::{self, Assignment, Pair, Plan, Story};
 
 use crate::runtime;
 
@@ -18,7 +18,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    Plan(PlanArgs),
+    Plan(Box<PlanArgs>),
     Host(HostArgs),
     Report(ReportArgs),
 }
@@ -43,6 +43,10 @@ struct PlanArgs {
     /// How many sites there are [default: four on each host]
     #[arg(long, value_name = "N")]
     sites: Option<usize>,
+    /// Makes a site of the first host a pair with the second, and has a member lost so many seconds after the start. The
+    /// fault is wipe-a, wipe-b, pause-a or pause-b. Give it once for each pair
+    #[arg(long = "pair", value_name = "HOST,HOST,FAULT,SECOND")]
+    pairs: Vec<Pair>,
     /// A built-in scenario, or a file that every host has
     #[arg(long, default_value = "testbed")]
     scenario: String,
@@ -63,7 +67,7 @@ struct PlanArgs {
     customers: Option<usize>,
     #[command(flatten)]
     settings: safezone_backtest::RuleSettings,
-    /// The first of the ports, one for each site and four for each coordinator
+    /// The first of the ports, one for each lone site and four for each pair and each coordinator
     #[arg(long, default_value_t = 9000)]
     first_port: u16,
     /// Decides everything that is random
@@ -106,7 +110,7 @@ struct ReportArgs {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.step {
-        Step::Plan(args) => plan(args),
+        Step::Plan(args) => plan(*args),
         Step::Host(HostArgs { plan, name, data, out, start }) => {
             let start_unix_ms = u64::from(start) * 1000;
             let assignment = Assignment { binary: super::product()?, plan, name, data, out, start_unix_ms };
@@ -138,7 +142,8 @@ fn plan(args: PlanArgs) -> anyhow::Result<()> {
     let PlanArgs { coordinators, observers, first_port, .. } = args;
     let outages_of = |site| traffic.outages_of(site).into_iter().map(move |ticks| (site, ticks));
     let outages = (0..sites.len()).flat_map(outages_of).collect();
-    let plan = Plan { story, coordinators, observers, sites, outages, first_port };
+    let mut plan = Plan { story, coordinators, observers, sites, outages, pairs: [].into(), first_port };
+    args.pairs.into_iter().try_for_each(|pair| plan.add_pair(&traffic, pair))?;
     plan.write(&traffic, args.coordinators_apart, &args.dir)?;
     print!("{}", plan.describe(&traffic));
     Ok(())

@@ -21,6 +21,8 @@ use crate::oracle::Ack;
 /// A feed that is behind joins ticks, up to about this many records, as a shipper would.
 const JOINED_RECORDS: usize = 20_000;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+/// The same if there is another member to turn to.
+const MEMBER_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Longer than any fault that a run inflicts.
 const GIVE_UP: Duration = Duration::from_secs(120);
@@ -71,8 +73,8 @@ pub struct Delivery<'a> {
 
 /// Sends one batch at a time to one site.
 pub struct Feed {
-    /// The site.
-    pub client: Client,
+    /// The site, or each member of a pair. A batch that fails goes to the next.
+    pub clients: Vec<Client>,
     /// Writes the batches.
     pub encoder: Arc<Encoder>,
     /// When tick 0 of the scenario begins. It names the run in idempotency keys, too.
@@ -123,7 +125,7 @@ impl Feed {
         self.start_unix_ms + tick * TICK_MS + self.offset_ms
     }
 
-    async fn deliver<'a>(&self, tick: u64, batch: &'a Batch) -> anyhow::Result<Delivery<'a>> {
+    async fn deliver<'a>(&mut self, tick: u64, batch: &'a Batch) -> anyhow::Result<Delivery<'a>> {
         let body = Bytes::from(self.encoder.encode(batch)?);
         let key = format!("{}-{tick}", self.start_unix_ms);
         let (began, mut retries) = (Instant::now(), 0);
@@ -131,22 +133,25 @@ impl Feed {
             match self.attempt(&key, body.clone()).await {
                 Ok(receipt) => break receipt,
                 Err(error) if is_final(&error) || began.elapsed() > GIVE_UP => {
-                    bail!(error.context(format!("{} did not take a batch", self.client.url())))
+                    bail!(error.context(format!("{} did not take a batch", self.clients[0].url())))
                 }
                 Err(_) => retries += 1,
             }
+            self.clients.rotate_left(1);
             tokio::time::sleep(RETRY_PAUSE).await;
         };
-        let (url, sent) = (self.client.url(), batch.records);
+        let (url, sent) = (self.clients[0].url(), batch.records);
         ensure!(receipt.accepted == sent, "{url} took {} of {sent} good records", receipt.accepted);
         Ok(Delivery { tick, batch, receipt, latency: began.elapsed(), retries })
     }
 
     async fn attempt(&self, key: &str, body: Bytes) -> anyhow::Result<Receipt> {
-        let request = self.client.post("/v1/records").timeout(ANSWER_PATIENCE).body(body);
+        let (client, is_pair) = (&self.clients[0], self.clients.len() > 1);
+        let patience = if is_pair { MEMBER_PATIENCE } else { ANSWER_PATIENCE };
+        let request = client.post("/v1/records").timeout(patience).body(body);
         let request =
             request.header(CONTENT_TYPE, self.encoder.content_type()).header("Idempotency-Key", key);
-        self.client.send(request).await?.json().await.context("the answer is no receipt")
+        client.send(request).await?.json().await.context("the answer is no receipt")
     }
 }
 

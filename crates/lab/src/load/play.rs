@@ -26,8 +26,14 @@ pub async fn play(
     let (records, mut feeds) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
     for (site, client) in sites.into_iter().enumerate() {
         let (encoder, offset_ms) = (Arc::clone(&encoder), Feed::stagger_ms(site));
-        let feed =
-            Feed { client, encoder, start_unix_ms, offset_ms, ticks: 0..traffic.ticks(), join_ticks: true };
+        let feed = Feed {
+            clients: vec![client],
+            encoder,
+            start_unix_ms,
+            offset_ms,
+            ticks: 0..traffic.ticks(),
+            join_ticks: true,
+        };
         let (mut source, records, stop) = (traffic.site(site), Arc::clone(&records), stop.clone());
         let count = move |delivery: Delivery<'_>| {
             records.fetch_add(delivery.batch.records as u64, Ordering::Relaxed);

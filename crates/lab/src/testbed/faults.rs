@@ -6,8 +6,8 @@ use anyhow::{Context, ensure};
 use safezone_protocol::Tick;
 use serde::Deserialize;
 
-use super::Plan;
 use super::plan::on;
+use super::{Pair, Plan};
 use crate::promises::{FaultKind, FaultSpan, Maintenance};
 
 #[derive(Default, Deserialize)]
@@ -97,10 +97,11 @@ impl HostFault {
             let before = faults.len() + sites.len();
             let coordinators = on(&plan.coordinators, host);
             faults.extend(coordinators.map(|index| fault(FaultKind::CoordinatorLost(index), from, until)));
-            sites.extend(on(&plan.sites, host));
+            sites.extend(on(&plan.sites, host).filter(|site| !plan.pairs.contains_key(site)));
+            let has_member = plan.pairs.values().any(|pair| pair.hosts.contains(host));
             let what = &self.what;
             ensure!(
-                faults.len() + sites.len() > before,
+                faults.len() + sites.len() > before || has_member,
                 "{what:?} names {host}, which has no site and no coordinator"
             );
         }
@@ -113,6 +114,24 @@ impl HostFault {
         }
         Ok(faults)
     }
+}
+
+/// A pair is excused only from when both of its hosts may be down, until both are back.
+pub fn of_pairs(faults: &[HostFault], plan: &Plan) -> Vec<FaultSpan> {
+    let spans_of = |host| {
+        let own = faults.iter().filter(move |it| it.hosts.contains(host));
+        own.map(|it| (ms(it.from - it.give_or_take), ms(it.until.unwrap_or(f64::INFINITY) + it.give_or_take)))
+    };
+    let mut both = Vec::new();
+    for (&site, Pair { hosts: [a, b], .. }) in &plan.pairs {
+        for (one, other) in spans_of(a).flat_map(|one| spans_of(b).map(move |other| (one, other))) {
+            let (from_ms, until_ms) = (one.0.max(other.0), one.1.min(other.1));
+            // If the last one in sync is the later to return, the other waits for it.
+            let (overlaps, until_ms) = (from_ms < until_ms, one.1.max(other.1));
+            both.extend(overlaps.then_some(FaultSpan { from_ms, until_ms, kind: FaultKind::Impaired(site) }));
+        }
+    }
+    both
 }
 
 fn ms(seconds: f64) -> u64 {

@@ -12,8 +12,9 @@ use flate2::read::DeflateDecoder;
 use rayon::prelude::*;
 use safezone_protocol::TICK_MS;
 
+use super::pairs::Spell;
 use super::tape::{self, Entry, Playback, Sent};
-use super::{Plan, faults, outages};
+use super::{Pair, Plan, faults, outages};
 use crate::bench::clients::Seen;
 use crate::bench::meter::Reading;
 use crate::bench::{Evidence, Intake, Silences};
@@ -35,11 +36,12 @@ struct Merged {
     seen: Vec<Seen>,
     readings: Vec<Reading>,
     injected: Vec<(u64, String)>,
+    spells: BTreeMap<usize, Spell>,
 }
 
 /// Reads every tape under `dirs`. Those of a run that is still going are judged as far as they all reach.
 pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Evidence> {
-    let (start_ms, Merged { plan, sent, seen, readings, mut injected }) = merge(dirs)?;
+    let (start_ms, Merged { plan, sent, seen, readings, mut injected, spells }) = merge(dirs)?;
     let plan = plan.context("no observer's record is among these")?;
     let traffic = plan.story.traffic()?;
     let time_of = |tick: u64| start_ms + tick * TICK_MS;
@@ -62,7 +64,15 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
     sightings.retain(|sighting| sighting.at_ms < until_ms);
     let other_keys = sightings.extract_if(.., |seen| Traffic::is_bystander(&seen.status.group)).collect();
 
-    let (file, mut faults) = (faults_file.map(faults::read).transpose()?.unwrap_or_default(), Vec::new());
+    let due = plan.pairs.iter().filter(|(_, pair)| start_ms + pair.at_s * 1000 < until_ms);
+    let outcome = |(site, pair): (&usize, &Pair)| {
+        pair.outcome(*site, spells.get(site).copied().unwrap_or_default(), &sent[site])
+    };
+    let member_losses = Vec::from_iter(due.map(outcome));
+    injected.extend(member_losses.iter().filter_map(|loss| Some((loss.at_unix_ms?, loss.what.clone()))));
+
+    let file = faults_file.map(faults::read).transpose()?.unwrap_or_default();
+    let mut faults = faults::of_pairs(&file.fault, &plan);
     for fault in file.fault {
         faults.extend(fault.faults(&plan)?);
         injected.push((fault.began_ms(), fault.what));
@@ -100,6 +110,7 @@ pub fn gather(dirs: &[PathBuf], faults_file: Option<&Path>) -> anyhow::Result<Ev
         injected,
         stretches: stretches.collect(),
         silences,
+        member_losses,
         prometheus: None,
     })
 }
@@ -130,6 +141,8 @@ impl Merged {
                 self.seen.extend(serde_json::from_str::<Vec<Seen>>(&json)?);
             }
             Entry::Ended { node, at_ms } => self.injected.push((at_ms, format!("{node:?} ended"))),
+            Entry::MemberLost { site, at_ms } => self.spells.entry(site).or_default().lost_ms = Some(at_ms),
+            Entry::MemberBack { site, at_ms } => self.spells.entry(site).or_default().back_ms = Some(at_ms),
             Entry::Label(_) | Entry::Next { .. } | Entry::Batch(_) => {}
         }
         Ok(())

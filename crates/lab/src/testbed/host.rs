@@ -1,5 +1,6 @@
 //! One host's part in a run.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -14,12 +15,13 @@ use tokio_util::sync::CancellationToken;
 
 use super::nodes::Nodes;
 use super::outages::Wires;
+use super::pairs::{Loss, Stage};
 use super::plan::on;
 use super::tape::{Entry, Label, Tape};
 use super::timesheet::{Timesheet, syncs_of};
 use crate::bench::clients::{Clients, Seen};
 use crate::bench::meter::Meter;
-use crate::cluster::{Group, Node, Process};
+use crate::cluster::{self, Group, Node, Process};
 use crate::load::{Delivery, Encoder, Feed, Format};
 use crate::oracle::Summarizer;
 use crate::scenario::Traffic;
@@ -79,7 +81,7 @@ pub async fn host(assignment: Assignment) -> anyhow::Result<()> {
 
     let (group, mut processes) = (Group::new()?, Vec::new());
     for (node, entry) in entries {
-        let log = assignment.out.join(&entry.name).with_extension("log");
+        let log = assignment.out.join(name_of(&entry)).with_extension("log");
         let mut process = Process::new(entry, log);
         process.start(&group)?;
         processes.push((node, process));
@@ -114,7 +116,10 @@ impl Host {
 
     async fn feed(self: Arc<Self>, site: usize) -> anyhow::Result<()> {
         let feed = Feed {
-            client: self.nodes.shipper(site)?,
+            clients: match self.nodes.members(site)? {
+                Some(members) => members.into(),
+                None => vec![self.nodes.shipper(site)?],
+            },
             encoder: Arc::new(Encoder::new(Format::Arrow, self.traffic.rules())),
             start_unix_ms: self.assignment.start_unix_ms,
             offset_ms: Feed::stagger_ms(site),
@@ -133,21 +138,26 @@ impl Host {
 
     /// Meters the host's processes, and restarts any that ends, as a service manager would.
     async fn supervise(&self, group: &Group, processes: &mut [(Node, Process)]) -> anyhow::Result<()> {
-        let (mut meter, mut restarts_ms) = (Meter::default(), vec![u64::MAX; processes.len()]);
+        let (mut meter, mut restarts_ms) = (Meter::default(), vec![None; processes.len()]);
         let mut seconds = every_second();
         let readers = on(&self.nodes.plan.sites, &self.assignment.name)
             .map(|site| Ok((site, self.nodes.site_reader(site)?)))
             .collect::<anyhow::Result<Vec<_>>>()?;
+        let mut losses = self.losses(processes)?;
         for second in 0_u64.. {
             seconds.tick().await;
             let now_ms = clock::unix_ms();
             for ((node, process), restart_ms) in processes.iter_mut().zip(&mut restarts_ms) {
+                if let Some(loss) = losses.get_mut(node) {
+                    self.append(loss.step(process).await?)?;
+                }
                 if let Some(status) = process.reap() {
                     eprintln!("{} ended with {status}:\n{}", process.entry.name, process.log_tail());
                     self.append([Entry::Ended { node: *node, at_ms: now_ms }])?;
-                    *restart_ms = now_ms + RESTART_PAUSE_MS;
-                } else if !process.is_running() && now_ms >= *restart_ms {
+                }
+                if !process.is_running() && now_ms >= *restart_ms.get_or_insert(now_ms + RESTART_PAUSE_MS) {
                     process.start(group)?;
+                    *restart_ms = None;
                 }
             }
             if second.is_multiple_of(SECONDS_PER_READING) || now_ms >= self.end_ms() {
@@ -160,10 +170,24 @@ impl Host {
                     lock(&self.timesheet).note_syncs(*site, syncs);
                 }
             }
-            let pids = processes.iter().map(|(_, process)| (process.entry.name.clone(), process.entry.pid));
+            let pids = processes.iter().map(|(_, process)| (name_of(&process.entry), process.entry.pid));
             lock(&self.timesheet).write_line(pids)?;
         }
         Ok(())
+    }
+
+    /// The losses that are still to befall this host's members.
+    fn losses(&self, processes: &[(Node, Process)]) -> anyhow::Result<BTreeMap<Node, Loss>> {
+        let mut losses = BTreeMap::new();
+        for (&site, pair) in &self.nodes.plan.pairs {
+            let (victim, due_ms) = (pair.victim(site), self.assignment.start_unix_ms + pair.at_s * 1000);
+            if processes.iter().any(|(node, _)| *node == victim) && clock::unix_ms() < due_ms {
+                let members = self.nodes.members(site)?.expect("it is a pair");
+                losses
+                    .insert(victim, Loss { site, pair: pair.clone(), members, stage: Stage::DueAt(due_ms) });
+            }
+        }
+        Ok(losses)
     }
 
     async fn observe(&self, observer: Option<usize>) -> anyhow::Result<()> {
@@ -202,6 +226,10 @@ impl Host {
         }
         self.append([deflate(std::mem::take(&mut lock(&unwritten)))?])
     }
+}
+
+fn name_of(entry: &cluster::Entry) -> String {
+    entry.member.as_ref().map_or_else(|| entry.name.clone(), |member| format!("{}-{member}", entry.name))
 }
 
 fn every_second() -> tokio::time::Interval {

@@ -9,10 +9,12 @@ mod gather;
 mod host;
 mod nodes;
 mod outages;
+mod pairs;
 mod plan;
 mod tape;
 mod timesheet;
 
 pub use self::gather::gather;
 pub use self::host::{Assignment, host};
+pub use self::pairs::Pair;
 pub use self::plan::{Plan, Story};

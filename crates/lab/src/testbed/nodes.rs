@@ -21,9 +21,19 @@ enum Port {
 
 const PORTS_PER_COORDINATOR: usize = 4;
 
+/// The ports that a pair has beside that of a lone site.
+#[derive(Clone, Copy)]
+enum PairPort {
+    LinkOfA,
+    LinkOfB,
+    ApiOfB,
+}
+
+const PORTS_PER_PAIR: usize = 3;
+
 /// How many ports a plan takes.
 pub fn ports(plan: &Plan) -> usize {
-    plan.coordinators.len() * PORTS_PER_COORDINATOR + plan.sites.len()
+    plan.coordinators.len() * PORTS_PER_COORDINATOR + plan.sites.len() + plan.pairs.len() * PORTS_PER_PAIR
 }
 
 /// A plan, as one host reads it.
@@ -48,14 +58,36 @@ impl Nodes {
             entries.push((Node::Coordinator(index), self.coordinator(index)));
         }
         for site in on(&self.plan.sites, host) {
-            entries.push((Node::Site(site), self.site(site, &wires.route(site, self.links())?)));
+            let mut entry = self.site(site, self.site_endpoint(site), &wires.route(site, self.links())?);
+            if self.plan.pairs.contains_key(&site) {
+                self.pair(&mut entry, site, "a", [PairPort::LinkOfA, PairPort::LinkOfB]);
+            }
+            entries.push((Node::Site(site), entry));
+        }
+        for (&site, _) in self.plan.pairs.iter().filter(|(_, pair)| pair.hosts[1] == host) {
+            let mut entry = self.site(site, self.pair_endpoint(site, PairPort::ApiOfB), &self.links());
+            self.pair(&mut entry, site, "b", [PairPort::LinkOfB, PairPort::LinkOfA]);
+            entries.push((Node::Partner(site), entry));
         }
         Ok(entries)
     }
 
     /// A client that may send records to a site on this host.
     pub fn shipper(&self, site: usize) -> anyhow::Result<Client> {
-        self.client(self.local_url(site), self.credentials(&launch::site_name(site)).join("ingest.token"))
+        self.shipper_to(site, self.local_url(site))
+    }
+
+    /// The same for each member, from any host, if the site is a pair.
+    pub fn members(&self, site: usize) -> anyhow::Result<Option<[Client; 2]>> {
+        if !self.plan.pairs.contains_key(&site) {
+            return Ok(None);
+        }
+        let (a, b) = (self.site_endpoint(site), self.pair_endpoint(site, PairPort::ApiOfB));
+        Ok(Some([self.shipper_to(site, a.url)?, self.shipper_to(site, b.url)?]))
+    }
+
+    fn shipper_to(&self, site: usize, url: String) -> anyhow::Result<Client> {
+        self.client(url, self.credentials(&launch::site_name(site)).join("ingest.token"))
     }
 
     /// A client that may read the metrics of a site on this host.
@@ -85,10 +117,15 @@ impl Nodes {
         self.plan.coordinators.len() > 1
     }
 
-    fn site(&self, site: usize, links: &[String]) -> Entry {
-        let mut entry = self.launcher.site(&launch::site_name(site), self.site_endpoint(site), links);
+    fn site(&self, site: usize, api: Endpoint, links: &[String]) -> Entry {
+        let mut entry = self.launcher.site(&launch::site_name(site), api, links);
         entry.flag("--advertise-url", entry.url.clone());
         self.secure(entry)
+    }
+
+    fn pair(&self, entry: &mut Entry, site: usize, member: &str, ports: [PairPort; 2]) {
+        let [own, other] = ports.map(|port| self.pair_endpoint(site, port));
+        entry.pair(member, own.listen, other.url.trim_start_matches("https://"));
     }
 
     fn coordinator(&self, index: usize) -> Entry {
@@ -152,6 +189,12 @@ impl Nodes {
 
     fn site_endpoint(&self, site: usize) -> Endpoint {
         self.at(&self.plan.sites[site], self.plan.coordinators.len() * PORTS_PER_COORDINATOR + site)
+    }
+
+    fn pair_endpoint(&self, site: usize, port: PairPort) -> Endpoint {
+        let host = &self.plan.pairs[&site].hosts[usize::from(!matches!(port, PairPort::LinkOfA))];
+        let first = ports(&self.plan) - self.plan.pairs.range(site..).count() * PORTS_PER_PAIR;
+        self.at(host, first + port as usize)
     }
 
     fn at(&self, host: &str, offset: usize) -> Endpoint {

@@ -1,6 +1,6 @@
 //! What every host must agree on: the story, who runs what, and the credentials.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::Write;
 use std::fs;
 use std::ops::Range;
@@ -13,6 +13,7 @@ use safezone_net::authority::{Authority, Kind};
 use safezone_protocol::TICK_MS;
 use serde::{Deserialize, Serialize};
 
+use super::Pair;
 use crate::bench::crossings;
 use crate::cluster::launch;
 use crate::scenario::{Options, Scenario, Traffic};
@@ -51,6 +52,8 @@ pub struct Plan {
     pub sites: Vec<String>,
     /// The sites that the story cuts off, each with the ticks of that.
     pub outages: Vec<(usize, Range<u64>)>,
+    /// The sites that are pairs.
+    pub pairs: BTreeMap<usize, Pair>,
     /// No two nodes share a port, so that all hosts can be rehearsed on one machine.
     pub first_port: u16,
 }
@@ -61,6 +64,19 @@ impl Plan {
         ensure!(!hosts.is_empty(), "name at least one host for the sites");
         let rates: Vec<f64> = (0..traffic.sites()).map(|site| traffic.rate_of(site)).collect();
         Ok(balance(&rates, hosts.len()).into_iter().map(|host| hosts[host].clone()).collect())
+    }
+
+    /// Makes a pair of the busiest lone site of its first host that the story never cuts off.
+    pub fn add_pair(&mut self, traffic: &Traffic, pair: Pair) -> anyhow::Result<()> {
+        let is_free = |site: &usize| !self.pairs.contains_key(site) && traffic.outages_of(*site).is_empty();
+        let site = on(&self.sites, &pair.hosts[0])
+            .filter(is_free)
+            .max_by(|&a, &b| traffic.rate_of(a).total_cmp(&traffic.rate_of(b)))
+            .with_context(|| format!("{} has no site that could be a pair", pair.hosts[0]))?;
+        let story = traffic.fill_ticks()..traffic.ticks();
+        ensure!(story.contains(&(pair.at_s * 1000 / TICK_MS)), "second {} is not in the story", pair.at_s);
+        self.pairs.insert(site, pair);
+        Ok(())
     }
 
     /// Writes the plan, the configuration and every node's credentials into a new directory.
@@ -79,7 +95,9 @@ impl Plan {
         ];
         for (kind, hosts, name) in names {
             for (index, host) in hosts.iter().enumerate() {
-                authority.issue(kind, &[name(index)], std::slice::from_ref(host), CERTIFICATE_DAYS)?;
+                let pair = self.pairs.get(&index).filter(|_| kind == Kind::Site);
+                let hosts = pair.map_or(std::slice::from_ref(host), |pair| &pair.hosts);
+                authority.issue(kind, &[name(index)], hosts, CERTIFICATE_DAYS)?;
             }
         }
         let apart_ms = coordinators_apart.as_millis().try_into()?;
@@ -115,6 +133,8 @@ impl Plan {
                 format!("{} {}", crossing.rule, if crossing.across { "crosses" } else { "recovers" }),
             )
         }));
+        events
+            .extend(self.pairs.iter().map(|(site, pair)| (pair.at_s * 1000 / TICK_MS, pair.describe(*site))));
         events.sort();
         for (tick, what) in events {
             let _ = writeln!(text, "start + {:>6.1} s  {what}", (tick * TICK_MS) as f64 / 1000.0);

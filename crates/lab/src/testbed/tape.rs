@@ -46,6 +46,10 @@ pub enum Entry {
     Seen(Vec<u8>),
     /// A node ended by itself, or by another's hand.
     Ended { node: Node, at_ms: u64 },
+    /// A pair lost the member that the plan names.
+    MemberLost { site: usize, at_ms: u64 },
+    /// Both of its members were ready again.
+    MemberBack { site: usize, at_ms: u64 },
 }
 
 /// An acknowledged batch.

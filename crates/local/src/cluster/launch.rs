@@ -117,7 +117,7 @@ impl Launcher {
 
 impl Entry {
     /// Makes a site one member of a pair, with a data directory of its own.
-    pub fn pair(&mut self, member: &str, listen: SocketAddr, partner: SocketAddr) {
+    pub fn pair(&mut self, member: &str, listen: SocketAddr, partner: impl Display) {
         let lone = self.data.display().to_string();
         self.data = format!("{lone}-{member}").into();
         for argument in self.argv.iter_mut().filter(|argument| **argument == lone) {

@@ -21,7 +21,9 @@ async fn the_hosts_records_merge_into_one_verdict_though_one_host_is_killed() {
         SITE_HOSTS.join(","),
         COORDINATORS.join(",")
     );
-    let flags = format!("{story} {hosts} --first-port {first_port}");
+    // A pair loses its active member just before the first crossing.
+    let pair = format!("--pair {},{},wipe-a,17", SITE_HOSTS[1], COORDINATORS[0]);
+    let flags = format!("{story} {hosts} {pair} --first-port {first_port}");
     lab(&[&["testbed", "plan", &path("plan")], &*flags.split(' ').collect::<Vec<_>>()].concat());
 
     let start_s = clock::unix_ms() / 1000 + 2;
@@ -48,5 +50,6 @@ async fn the_hosts_records_merge_into_one_verdict_though_one_host_is_killed() {
     let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
     assert_eq!(report["alert_delays_ms"].as_array().unwrap().len(), 2, "{output}");
     assert!(report["longest_unanswered_ms"]["origin-concentration"].is_u64(), "{output}");
+    assert!(report["member_losses"][0]["in_sync_after_ms"].is_u64(), "{output}");
     assert!(report["acked_records_per_s"].as_f64() > Some(15_000.0), "{output}");
 }
