@@ -36,7 +36,7 @@ pub fn check(case: &Case, alert: &Alert, pages: &[&Page], polled_ms: u64, verdic
         let end = pages.iter().find(|it| it.at_ms == open_ms.end && it.incident() == id && !it.is_firing);
         let last = end.and_then(|end| changes.iter().rfind(|seen| seen.status.epoch <= end.epoch));
         // A removed rule resolves, and so does an alert that a new `by` cannot have. With no coordinator to page, that may wait
-        // until the edit has been undone. See the plan `checker-new-by-resolves-after-it-is-undone`.
+        // until the edit has been undone.
         let goes_on = |seen: &&&Sighting| {
             id_of(seen).as_deref() == Some(id) && !case.definition.lost_its_alerts_since(&seen.status)
         };

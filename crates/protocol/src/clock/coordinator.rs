@@ -134,7 +134,6 @@ impl CoordinatorClock {
     }
 
     /// A time that earlier terms may have been named after, although this clock has not reached it.
-    /// See the plan `epoch-goes-back-on-a-slow-clock`.
     pub fn overruled_ms(&self) -> u64 {
         self.overruled_ms
     }
@@ -217,7 +216,6 @@ impl CoordinatorClock {
         KnownFleet { nodes, is_lone, last_ms, term_ms }: KnownFleet,
     ) {
         // It has begun a term on this time. A wall clock that has stepped since is no better, and may be behind that term.
-        // See the plan `lone-coordinator-whose-clock-steps-back-is-late`.
         if self.is_presumed && self.votes.is_empty() {
             return;
         }
@@ -228,7 +226,7 @@ impl CoordinatorClock {
         let mut times = Vec::from_iter(
             self.votes.values().map(|vote| if is_refuted(vote) { vote.wall } else { vote.time }),
         );
-        // A node on a jammed link can confirm no time, and must not keep the others from a majority. See the plan `900003299`.
+        // A node on a jammed link can confirm no time, and must not keep the others from a majority.
         // But it keeps its vote against a time that it rules out. See `slow_sites_still_outvote_a_time_that_they_rule_out`.
         if has_waited {
             let precise = Vec::from_iter(times.iter().copied().filter(|time| time.is_precise()));
@@ -246,7 +244,7 @@ impl CoordinatorClock {
         // A fleet of two has no majority. A site that has kept the fleet's time wins, or one that is a little ahead.
         let is_pair = nodes == 2 && times.len() == 1;
         let site_knows = self.votes.values().any(|vote| vote.is_set || vote.is_a_little_ahead(machine));
-        // Nor does it know best with a wall clock that is behind what the store has seen. See the plan `52013162-shrunk`.
+        // Nor does it know best with a wall clock that is behind what the store has seen.
         if is_pair && has_waited && machine.wall_ms >= last_ms && !site_knows {
             if let Some(offset_ms) = times[0].ahead_of(before + TOLERANCE_MS).filter(|_| last_ms == 0) {
                 let ahead_ms = offset_ms.abs_diff(before);

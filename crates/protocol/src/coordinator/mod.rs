@@ -276,7 +276,6 @@ impl Coordinator {
                     self.turned_away.iter().for_each(|(site, it)| leader.handle_outsider(Some(*site), *it));
                 }
                 // A lone coordinator that has had to correct its clock has waited for the sites once already.
-                // See the plan `lone-coordinator-on-a-wrong-clock-is-late`.
                 if self.outbox.coordinators == 1 {
                     let waited_ms = now.steady_ms - self.started_ms;
                     let left_ms = if waited_ms < CUT_DEADLINE_MS {
@@ -284,7 +283,7 @@ impl Coordinator {
                     } else {
                         PATIENCE_MS
                     };
-                    // Its first term began this long after the start at the earliest. See the plan `90101906`.
+                    // Its first term began this long after the start at the earliest.
                     let since = Tick::at(started_unix_ms + STARTUP_MS);
                     leader.expect_missing(now, left_ms, since, |site| {
                         !self.screen.has_heard(site) && !self.outbox.links.contains_key(&site)
@@ -316,7 +315,7 @@ impl Coordinator {
     /// The store was found to be behind this replica's copy of it.
     ///
     /// A leader writes at once. The store refuses that, and the next term restores what it forgot. At the next routine write,
-    /// no coordinator might be left that remembers. See the plan `store-forgets-while-all-is-calm`.
+    /// no coordinator might be left that remembers.
     pub fn handle_store_behind(&mut self) {
         self.leader.iter_mut().for_each(|leader| leader.save_marks_now());
     }

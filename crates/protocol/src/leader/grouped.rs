@@ -45,7 +45,7 @@ impl GroupedRule {
     }
 
     /// The keys of one monitor that a replica must not take for calm. One that has found room in a step that is interrupted may
-    /// have no status yet. See the plan `key-finds-room-in-an-interrupted-step`.
+    /// have no status yet.
     pub fn unwatched_keys(&self, monitor: &LedgerMonitor) -> Option<KeySet> {
         let keys = monitor.unwatched_keys()?;
         let before = self.scopes.unwatched(monitor.names().labels()).filter(|_| monitor.is_interrupted());

@@ -18,7 +18,7 @@ impl Leader {
         let rows_since = stored.lineage.rows_since();
         for (monitor, scope) in self.monitors_mut() {
             let known = stored.lineage.watermarks.get(&monitor.names().digest()).copied();
-            // The last leader may have judged those ticks by other limits. See the plan `takeover-dates-a-wait-before-its-row`.
+            // The last leader may have judged those ticks by other limits.
             if let Some(tick) = known.filter(|_| monitor.rule().has_own_limits()) {
                 monitor.start_no_wait_before(tick.max(rows_since - 1).min(now.tick() - 1));
             }

@@ -74,7 +74,7 @@ impl Links {
         }
     }
 
-    /// This coordinator leads. The last leader may be paused: see the plan `heartbeat-to-a-deposed-leader`.
+    /// This coordinator leads. The last leader may be paused.
     pub fn follow(&mut self, leader: CoordinatorId) {
         let deposed = self.leader.replace(leader).filter(|old| *old != leader);
         self.suspects.extend(deposed.map(|old| (old, SUSPECT_TURNS)));

@@ -222,7 +222,7 @@ impl Site {
     /// After an edit the window runs the old rule for a few ticks more, and that may serve the new one.
     pub fn wants_groups(&self, running: &Rule, tick: Tick) -> bool {
         // An edit that lengthens the beat makes the leader ask for the last of the new beats, and the next one would
-        // come after the cut's deadline. See the plan `beat-lengthens`.
+        // come after the cut's deadline.
         let schedules = [self.plan.schedule, Schedule::for_lease(self.plan.rules.lease_ms())];
         let mut served = self.plan.rules.rules().iter().filter(|rule| rule.can_use_sums_of(running));
         served.any(|rule| {
@@ -411,7 +411,7 @@ impl Site {
             || order.hashes.iter().any(|(_, it)| it.chunk.resend))
             && !self.links.usual_links().contains(&from)
         {
-            // The usual link has lost those bytes once, and may work only toward this site. See the plan `5025246`.
+            // The usual link has lost those bytes once, and may work only toward this site.
             self.report(now, Occasion::Due, &[from]);
         }
         let confirms_edit = !is_probed && followed != (self.plan.rules.digest(), self.edition);
@@ -598,7 +598,7 @@ impl Site {
     }
 
     /// Whether lost input has just left a window, or one has just been filled. That is rare and a finding waits for it, so
-    /// it does not wait for the beat. See the plan `empty-disk-delays-an-added-rules-finding`.
+    /// it does not wait for the beat.
     fn has_become_whole(&self) -> bool {
         let has_ended = |cause: &Caveat| {
             let mut reported = self.reported_gaps.iter().filter(|(_, gaps)| gaps.has(cause));

@@ -164,7 +164,7 @@ impl SiteProgress {
         }
         let (mut is_news, known_through) = (self.young_since() != young_before, self.reported.through);
         if same_rules && (timely || report.through >= self.reported.through) {
-            // A site says nothing of the keys of a rule that it is filling, or has yet to learn. See the plan `new-site-ends-blindness`.
+            // A site says nothing of the keys of a rule that it is filling, or has yet to learn.
             let former = expected.former.renumbering_from(report.rules_digest);
             let unlearnt = former.into_iter().flat_map(|places| places.added(rules.rules().len()));
             let filling = report.gaps.iter().filter(|(_, gaps)| gaps.has(&Caveat::Filling));

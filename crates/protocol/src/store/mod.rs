@@ -330,7 +330,7 @@ impl Stored {
     /// Takes the rules and the fleet of `other` where those are later.
     ///
     /// A store that forgets a claim lets the old leader go on for a moment. A copy that holds the claim never takes in what
-    /// that leader stores then, and its next claim must not undo an edit. See the plan `forgotten-claim-loses-a-leave`.
+    /// that leader stores then, and its next claim must not undo an edit.
     pub fn keep_later_edits(&mut self, other: &Self) {
         let Lineage { generation, waits_through, pairs, .. } = Lineage::clone(&self.lineage);
         let lineage =

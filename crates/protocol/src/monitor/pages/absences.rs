@@ -286,7 +286,7 @@ impl Absences {
         let Some(has_sums) = has_sums else { return };
         let is_member = |site: SiteId| scope.members.binary_search(&site).is_ok();
         self.by_site.retain(|site, _| is_member(*site) && lacks(*site));
-        // A site that is back may leave again before it has sent any sums. See the plan `brief-return-loses-a-stand-in`.
+        // A site that is back may leave again before it has sent any sums.
         self.words.retain(rule, tick, |site, word| {
             is_member(site) && (lacks(site) || tick <= word.tick || !has_sums(site))
         });

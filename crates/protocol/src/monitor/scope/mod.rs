@@ -265,7 +265,7 @@ impl Scope {
     }
 
     /// Whether anybody vouches for the tick of a cut. A lone coordinator that has heard no site may be days ahead, and a cut
-    /// that it named would then seem newer than all that follow. See the plan `wrong-clock-dates-a-cut-of-no-site`.
+    /// that it named would then seem newer than all that follow.
     pub fn can_date(&self, cut: &Cut) -> bool {
         !(self.is_time_presumed && cut.inputs.is_empty())
     }

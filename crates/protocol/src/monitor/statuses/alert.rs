@@ -226,7 +226,6 @@ impl Alert {
     }
 
     /// A wait from well after the last tick that has `ended` went by a wrong clock, and would not be over until then.
-    /// See the plan `wait-begins-on-a-wrong-clock`.
     pub fn end_future_waits(&mut self, ended: Tick) {
         self.change_tracks(|track| track.end_waits_if(|wait| wait.since > ended + PROMISE_MS / TICK_MS));
     }

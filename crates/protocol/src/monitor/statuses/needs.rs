@@ -22,7 +22,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let late = self.prover.late_wait_end().filter(|end| self.keys.wait_ends(*end).next().is_some());
         let wait_ends = self.keys.first_wait_end().into_iter().chain(late).min();
         // A cut of no site is a finding only while sites are missing and none is present. A total that fires `below` is across
-        // on it, so the floors of those that return would prove that side for ever. See the plan `cut-of-no-site-outlasts-a-return`.
+        // on it, so the floors of those that return would prove that side for ever.
         let is_empty =
             |cut: &Arc<Cut>| cut.inputs.is_empty() && (scope.missing.is_empty() || !scope.present.is_empty());
         // A site that an incident may be waiting for is looked at as it returns.
@@ -48,7 +48,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     fn next_whole_cut(&self, cover: &Cover, scope: &Scope) -> Option<Tick> {
         let judged =
             self.keys.alerts().map(|(_, watch)| watch.judged).chain(self.latest.iter().map(|it| it.tick));
-        // A cut that was only put off can be had again at once. See the plan `put-off-finding-waits-for-a-later-tick`.
+        // A cut that was only put off can be had again at once.
         let was_put_off = !scope.missing.is_empty() && self.latest.as_ref().is_some_and(|it| it.is_put_off);
         let from = judged.fold(cover.tick + u64::from(cover.flaw.is_some() && !was_put_off), Tick::max);
         // A cut of a later tick would leave the open keys' earlier ticks unjudged, and a wait may have begun at one.
@@ -82,7 +82,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
             Need::Whole(_) => {
                 // Those that are whole already are left out, or else a storm would never get past its first query.
                 // None can be whole during a doubt, so until each has had a turn, those with any cut are left out.
-                // See the plan `keyed-rule-is-late-after-edits-beside-a-hostile-site`.
                 let takes_turns = self.doubt.is_some() && self.keys.any(Mark::Unjudged);
                 let lacks_cut = |watch: &Watch| {
                     let can_wait = takes_turns

@@ -126,7 +126,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             is_void,
             is_put_off,
             // A site that has only just returned may be left out of past ticks at which it was there.
-            // A finding that is put off pages nobody, but a wait counts from it. See the plan `healing-links-put-off-a-wait`.
+            // A finding that is put off pages nobody, but a wait counts from it.
             may_start_wait: !lacks_part
                 && round.flaw != Some(Reason::MissingSites)
                 && tick >= subject.watched_since

@@ -69,7 +69,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
             state.take()
         };
         self.keys.watch_each(self.prover.workers(), alerts, saved, |(), (_, rule), watch, (_, row)| {
-            // See the plan `retired-site-ends-an-incident-in-the-past`.
             if row.is_some() {
                 let edited = if watch.alert.has_new_limits() { seeds.ended } else { subject.watched_since };
                 watch.end_nothing_before(edited);

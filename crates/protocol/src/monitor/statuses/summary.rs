@@ -15,7 +15,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
             self.cover.as_ref().filter(|_| !self.subject.cadence.is_slow).and_then(|it| it.flaw.as_ref());
         let of_cut = self.latest.as_ref().and_then(|latest| latest.flaw.as_ref());
         // A key that has been given up may never be cut again, and keeps the flaw of a doubt that is long over.
-        // See the plan `given-up-key-keeps-an-old-doubt`.
         let mut with_room = self.keys.marked(Mark::Flawed).filter(|(slot, _)| !self.keys.is_given_up(*slot));
         self.doubt
             .as_ref()
@@ -122,7 +121,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             (true, false) => true,
             (false, true) => false,
             // The end of its firing waits for the open keys' query, in a flood as at any other time. Calm keys would have no
-            // cut to be SAFE on meanwhile. See the plan `calm-key-is-doubted-as-its-rule-stops-firing`.
+            // cut to be SAFE on meanwhile.
             (true, true) if old.firing && !firing && self.blindness.is_none() => false,
             _ if reason.is_some() => firing || old.reason.is_none(),
             _ => fires || (lacks_a_value && old.reason.is_none() && !old.firing),
@@ -133,7 +132,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             !self.rule().is_keyed() && self.keys.alerts().all(|(_, it)| it.last_cut().is_some());
         if !is_held && (is_settled || is_only_key || self.summary.as_ref().is_some_and(is_urgent)) {
             // A key that is still open may be across at the latest cut, so bad news cannot say that none is. Whole findings
-            // keep the last cut that did. See the plan `own-finding-comes-before-its-keys`.
+            // keep the last cut that did.
             let is_known = |cut: &Arc<Cut>| {
                 is_settled || is_only_key || firing || (is_conclusive && self.keys.are_settled_at(cut.tick))
             };

@@ -104,13 +104,12 @@ impl LedgerProver {
         }
         let mut deserted = self.take_deserted_keys(scope, keys);
         // A site with a new stream may be unable to speak of a tick that is judged again, and nothing stands in for it.
-        // See the plan `revised-round-lacks-a-present-site`.
         let is_worse = keys.round() == self.tick
             && self.feeds.values().any(|it| it.is_present && it.stated_at(self.tick).is_none());
         let holder =
             |id: &KeyId| self.panel.sites().iter().copied().find(|site| self.row_at(*site, *id).is_some());
         // After quick edits a site may have dropped the table that it stated a first round from, and has the names only
-        // at the next. That is no lack of room. See the plan `first-round-outlives-its-names`.
+        // at the next. That is no lack of room.
         let refilling = nameless.first().filter(|_| self.rounds == 0).and_then(holder);
         let nameless = if refilling.is_some() { &[] } else { nameless };
         let (source, flaw) = match self.source(scope) {
@@ -223,7 +222,7 @@ impl LedgerProver {
             return Vec::new();
         }
         // The store has a waiting key's alert, but not that it had been given up. After an edit or a takeover it still is.
-        // One that has just had a whole cut had room then. See the plan `5509100945-successions`.
+        // One that has just had a whole cut had room then.
         let has_returned = |slot: &Slot| {
             (!keys.has_alert(*slot) || (self.rounds == 0 && !keys.is_firing(*slot)))
                 && !keys.is_whole(*slot)

@@ -357,7 +357,7 @@ impl LedgerProver {
             self.finish_query(now, scope, keys);
         }
         if let Some(mut round) = self.answered.pop_front() {
-            // Judging them can take many steps. See the plan `site-returns-between-a-querys-rounds`.
+            // Judging them can take many steps.
             if scope.present.iter().any(|site| self.answered_with.binary_search(site).is_err()) {
                 round.flaw.get_or_insert(Reason::MissingSites);
             }

@@ -58,7 +58,7 @@ impl LedgerProver {
         let has_skipped = |feed: &&Feed| feed.is_present && feed.stated_at(self.tick).is_none();
         let feeds = self.feeds.restless(self.tick).map(|(_, feed)| feed);
         let later = feeds.filter(has_skipped).filter_map(|feed| feed.next_step(now.tick() - 1));
-        // It takes no time to go on to a tick that every site has spoken of. See the plan `7300047-tables`.
+        // It takes no time to go on to a tick that every site has spoken of.
         let may_pass = |tick: &Tick| {
             *tick > self.tick.max(bound_for) && (passed < MAX_PASSED || self.has_updates_of(*tick))
         };

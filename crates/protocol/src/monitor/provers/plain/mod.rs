@@ -370,7 +370,7 @@ impl PlainMonitor {
 
     /// Takes a site's sums. Its floors are taken too if `in_order`: no earlier report of its has been missed.
     ///
-    /// A site `hides_loss` until the leader has told it of its lost input. See the plan `old-disk-replaces-the-last-sums`.
+    /// A site `hides_loss` until the leader has told it of its lost input.
     pub fn take_part(&mut self, site: SiteId, part: Part, in_order: bool, hides_loss: bool) {
         let (prover, tick) = (&mut self.prover, part.sample.tick);
         if part.sample.sums.len() != prover.rule.condition.dims() {

@@ -357,7 +357,6 @@ impl Keys {
         let settled = if settled < self.unseen.end { settled.min(self.unseen.start - 1) } else { settled };
         let settled = match watch {
             // A wait that has been handed over needs every tick since its last, even those at which no new one could start.
-            // See the plan `labels-and-a-takeover-restart-a-wait`.
             Some(watch) if !watch.is_judged && watch.alert.waits_seen().next().is_some() => watch.judged,
             _ => settled.max(watch.map_or(Tick(0), |watch| watch.judged)),
         };
