@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use super::reading::{Bounds, Heard};
+use super::reading::{LastReading, OffsetBounds};
 use super::{BORROW_AHEAD_MS, Clock, DEADBAND_MS, Purpose, Reading, TOLERANCE_MS};
 use crate::{CoordinatorId, MachineTime, SiteId};
 
@@ -54,11 +54,11 @@ pub(crate) struct KnownFleet {
 /// What another node's last reading said.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Vote {
-    time: Bounds,
-    wall: Bounds,
+    time: OffsetBounds,
+    wall: OffsetBounds,
     is_of_site: bool,
     is_set: bool,
-    heard: Heard,
+    heard: LastReading,
     until_ms: u64,
 }
 
@@ -231,7 +231,7 @@ impl CoordinatorClock {
         if has_waited {
             let precise = Vec::from_iter(times.iter().copied().filter(|time| time.is_precise()));
             let is_spare =
-                |time: Bounds| precise.iter().filter(|it| it.may_agree_with(time)).nth(1).is_some();
+                |time: OffsetBounds| precise.iter().filter(|it| it.may_agree_with(time)).nth(1).is_some();
             // Its first echo may take seconds too, and is waited for only while it could outvote them.
             let awaits_echoes = 2 * precise.len() <= times.len();
             times.retain(|time| {
@@ -253,7 +253,7 @@ impl CoordinatorClock {
             times.clear();
         }
         if !is_pair || !site_knows {
-            times.push(Bounds::exact(machine.wall_offset_ms()));
+            times.push(OffsetBounds::exact(machine.wall_offset_ms()));
         }
         let voters = if is_pair || has_waited { times.len() } else { nodes };
         let count_agreeing =
@@ -308,7 +308,7 @@ impl CoordinatorClock {
         } else if !is_set && !vote.is_a_little_ahead(machine) {
             // A time that it has presumed is no better than a guess once the wall clock has stepped away from it.
             let goes_by_wall =
-                !self.is_borrowed && Bounds::exact(wall_ms).agrees_with(self.clock.offset_ms(machine));
+                !self.is_borrowed && OffsetBounds::exact(wall_ms).agrees_with(self.clock.offset_ms(machine));
             self.is_presumed |= is_wall_plausible
                 && goes_by_wall
                 && (time.ahead_of(wall_ms).is_some() || (is_earlier && self.refutes(vote)));
@@ -328,15 +328,15 @@ impl CoordinatorClock {
     /// Catches up with most nodes if this machine's steady clock has stood still, or else steers by the wall clocks.
     fn keep_time(&mut self, machine: MachineTime) {
         let (offset_ms, voters) = (self.clock.offset_ms(machine), self.votes.len() + 1);
-        let times: Vec<Bounds> = self.votes.values().map(|vote| vote.time).collect();
+        let times: Vec<OffsetBounds> = self.votes.values().map(|vote| vote.time).collect();
         if let Some(target_ms) = majority_beyond(&times, voters, offset_ms, CATCH_UP_MS)
             && target_ms > offset_ms
         {
             self.clock = Clock::new(target_ms);
             return;
         }
-        let own_wall = Bounds::exact(machine.wall_offset_ms());
-        let walls: Vec<Bounds> = self.votes.values().map(|vote| vote.wall).chain([own_wall]).collect();
+        let own_wall = OffsetBounds::exact(machine.wall_offset_ms());
+        let walls: Vec<OffsetBounds> = self.votes.values().map(|vote| vote.wall).chain([own_wall]).collect();
         let target_ms = majority_beyond(&walls, voters.max(2), offset_ms, DEADBAND_MS);
         self.clock.slew(machine, target_ms.unwrap_or(offset_ms), STEERING_RATE);
     }
@@ -355,12 +355,12 @@ impl CoordinatorClock {
         vote
     }
 
-    fn reading(&self, machine: MachineTime, purpose: Purpose, heard: Option<Heard>) -> Reading {
+    fn reading(&self, machine: MachineTime, purpose: Purpose, heard: Option<LastReading>) -> Reading {
         Reading::take(machine, self.clock, self.is_set, purpose, heard)
     }
 
     /// A peer counts this as a vote, and a borrowed time would be a second one for the clock that it came from.
-    fn vote(&self, machine: MachineTime, purpose: Purpose, heard: Option<Heard>) -> Reading {
+    fn vote(&self, machine: MachineTime, purpose: Purpose, heard: Option<LastReading>) -> Reading {
         let is_anothers = self.is_borrowed
             && !self.is_set
             && (self.clock.offset_ms(machine) - machine.wall_offset_ms()).abs() > CATCH_UP_MS;
@@ -371,7 +371,7 @@ impl CoordinatorClock {
 
 /// If most of `voters` are certainly more than `margin_ms` to one side of `offset_ms`: the furthest offset that most
 /// of them have reached.
-fn majority_beyond(clocks: &[Bounds], voters: usize, offset_ms: i64, margin_ms: i64) -> Option<i64> {
+fn majority_beyond(clocks: &[OffsetBounds], voters: usize, offset_ms: i64, margin_ms: i64) -> Option<i64> {
     let mut ahead: Vec<i64> =
         clocks.iter().filter_map(|clock| clock.ahead_of(offset_ms + margin_ms)).collect();
     let mut behind: Vec<i64> =

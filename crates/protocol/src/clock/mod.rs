@@ -13,7 +13,7 @@ mod site;
 mod tests;
 
 pub(crate) use self::coordinator::{CoordinatorClock, KnownFleet};
-use self::reading::Bounds;
+use self::reading::OffsetBounds;
 pub use self::site::{ASK_AGAIN_MS, ASK_FOR_MS, SiteClock};
 pub use crate::message::{Purpose, Reading};
 use crate::timing::MAX_SKEW_MS;
@@ -80,7 +80,7 @@ impl Clock {
     ///
     /// A clock that `is_set` never goes back: it steps forward and slews backward. It slews by at most the
     /// tolerance for one reading, because the other may be a machine whose steady clock has stood still.
-    fn follow(&mut self, machine: MachineTime, other: Bounds, is_set: bool) {
+    fn follow(&mut self, machine: MachineTime, other: OffsetBounds, is_set: bool) {
         let offset_ms = self.offset_ms(machine);
         // A guess that is good enough is kept, as a sound wall clock is more exact than any exchange of readings.
         if !is_set && other.agrees_with(offset_ms) {

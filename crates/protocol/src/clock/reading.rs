@@ -19,14 +19,14 @@ const MAX_MS: i64 = 1 << 50;
 
 /// The last reading that came on a link, to be echoed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Heard {
+pub(super) struct LastReading {
     their_steady_ms: u64,
     at_ms: u64,
 }
 
 /// How far another node's time is ahead of this machine's steady clock. No delay can make these bounds wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Bounds {
+pub(super) struct OffsetBounds {
     /// The reading was sent before it arrived…
     lower_ms: i64,
     /// …and after the one that it echoes.
@@ -39,7 +39,7 @@ impl Reading {
         clock: Clock,
         is_set: bool,
         purpose: Purpose,
-        heard: Option<Heard>,
+        heard: Option<LastReading>,
     ) -> Self {
         let (steady_ms, offset_ms) = (machine.steady_ms, clock.offset_ms(machine));
         let echo_ms = heard.and_then(|heard| {
@@ -56,31 +56,31 @@ impl Reading {
         }
     }
 
-    pub(super) fn heard(self, machine: MachineTime) -> Heard {
-        Heard { their_steady_ms: self.steady_ms, at_ms: machine.steady_ms }
+    pub(super) fn heard(self, machine: MachineTime) -> LastReading {
+        LastReading { their_steady_ms: self.steady_ms, at_ms: machine.steady_ms }
     }
 
     /// The bounds on the sender's idea of the fleet's time, for a reading that arrives now.
-    pub(super) fn bounds(self, machine: MachineTime) -> Bounds {
+    pub(super) fn bounds(self, machine: MachineTime) -> OffsetBounds {
         let sent_ms = self.offset_ms.saturating_add_unsigned(self.steady_ms).clamp(0, MAX_MS);
         // Each end rounds to a millisecond, so over a fast link the echo can seem to come from the future.
         let echo_ms = self.echo_ms.filter(|ms| *ms <= machine.steady_ms + 2);
-        Bounds {
+        OffsetBounds {
             lower_ms: sent_ms - machine.steady_ms.cast_signed(),
             upper_ms: echo_ms.map(|ms| sent_ms - ms.min(machine.steady_ms).cast_signed()),
         }
     }
 
     /// The bounds on the sender's wall clock. Without an echo they assume the timing model.
-    pub(super) fn wall_bounds(self, machine: MachineTime) -> Bounds {
-        let Bounds { lower_ms, upper_ms } = self.bounds(machine);
+    pub(super) fn wall_bounds(self, machine: MachineTime) -> OffsetBounds {
+        let OffsetBounds { lower_ms, upper_ms } = self.bounds(machine);
         let lead_ms = self.wall_lead_ms.clamp(-MAX_MS, MAX_MS);
         let upper_ms = upper_ms.unwrap_or(lower_ms + ONE_WAY_MS);
-        Bounds { lower_ms: lower_ms + lead_ms, upper_ms: Some(upper_ms + lead_ms) }
+        OffsetBounds { lower_ms: lower_ms + lead_ms, upper_ms: Some(upper_ms + lead_ms) }
     }
 }
 
-impl Bounds {
+impl OffsetBounds {
     pub fn exact(offset_ms: i64) -> Self {
         Self { lower_ms: offset_ms, upper_ms: Some(offset_ms) }
     }

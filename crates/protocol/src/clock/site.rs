@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use super::reading::{Bounds, Heard};
+use super::reading::{LastReading, OffsetBounds};
 use super::{BORROW_AHEAD_MS, Clock, Purpose, Reading, TOLERANCE_MS};
 use crate::message::{FromSite, Report, ToSite};
 use crate::{CoordinatorId, MachineTime};
@@ -158,7 +158,7 @@ impl SiteClock {
 
     /// Of two clocks that disagree, the earlier is the safe one to go by: a time can always step forward. It goes by a later
     /// one only if the leader's store shows that its own `is_wrong`.
-    fn borrow(&mut self, machine: MachineTime, leader: Bounds, is_wrong: bool) {
+    fn borrow(&mut self, machine: MachineTime, leader: OffsetBounds, is_wrong: bool) {
         let mut borrowed = self.clock();
         borrowed.follow(machine, leader, false);
         let is_far_behind = leader.ahead_of(self.clock.offset_ms(machine) - BORROW_AHEAD_MS).is_none();
@@ -169,7 +169,7 @@ impl SiteClock {
         }
     }
 
-    fn reading(&self, machine: MachineTime, purpose: Purpose, heard: Option<Heard>) -> Reading {
+    fn reading(&self, machine: MachineTime, purpose: Purpose, heard: Option<LastReading>) -> Reading {
         Reading::take(machine, self.clock, self.is_set || self.is_kept, purpose, heard)
     }
 }

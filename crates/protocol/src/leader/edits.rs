@@ -5,7 +5,7 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 
 use super::Leader;
-use super::reconcile::{After, Before, Setting, reconcile};
+use super::reconcile::{After, Before, MonitorSetting, reconcile};
 use super::rules::Monitored;
 use crate::message::renumbering::Renumbering;
 use crate::store::{EditCheck, Fleet, OpenIncidents, Refusal, Rules};
@@ -233,7 +233,7 @@ impl Leader {
         let Self { rules, fleet, bounds, sites, saved, .. } = &*self;
         reconcile(
             before,
-            Setting {
+            MonitorSetting {
                 now,
                 rules: rules.set.with_incoming(),
                 fleet,

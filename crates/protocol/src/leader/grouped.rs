@@ -14,7 +14,7 @@ use crate::{AlertId, Cut, Decision, Group, KeySet, Reason, ScopeStatus, SiteId, 
 
 /// One scope of a grouped rule, and what its groups come to.
 #[derive(Clone, Copy)]
-pub(super) struct Part<'a> {
+pub(super) struct ScopePart<'a> {
     pub labels: &'a Group,
     pub scope: &'a Scope,
     pub summary: &'a Summary,
@@ -60,7 +60,7 @@ impl GroupedRule {
     }
 
     /// The rule's own change, if its status or that of one of its scopes is new.
-    pub fn publish(&mut self, parts: &[Part<'_>], has_judged: bool) -> Option<Verdict> {
+    pub fn publish(&mut self, parts: &[ScopePart<'_>], has_judged: bool) -> Option<Verdict> {
         let keyed = Vec::from_iter(parts.iter().filter_map(|part| Some((part.keyed?, part.scope))));
         self.scopes.refresh(&keyed, has_judged);
         let own = Own::of(parts);
@@ -75,7 +75,7 @@ impl GroupedRule {
         let status = self.shown.as_ref()?.status.clone();
         let mut scopes = self.scopes.state(&keyed);
         if keyed.is_empty() && status.decision().is_some_and(|found| !found.across) {
-            scopes.extend(parts.iter().filter_map(|Part { labels, scope, summary, .. }| {
+            scopes.extend(parts.iter().filter_map(|ScopePart { labels, scope, summary, .. }| {
                 let status =
                     Status::of(summary.reason.clone(), &scope.missing, summary.cut.as_ref().map(finding_on))?;
                 Some(ScopeStatus { labels: Group::clone(labels), status, crowding: None })
@@ -101,7 +101,7 @@ impl Own {
     }
 
     /// It names the latest cut that agrees with it, which is that of the groups that changed it, and has no value.
-    fn of(parts: &[Part<'_>]) -> Option<Self> {
+    fn of(parts: &[ScopePart<'_>]) -> Option<Self> {
         let parts = parts.iter().map(|part| (part.summary, part.scope));
         let fires = parts.clone().any(|(summary, _)| summary.firing && summary.reason.is_none());
         // Sites that are all away for maintenance keep it from being SAFE, and not from firing.

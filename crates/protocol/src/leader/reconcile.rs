@@ -23,7 +23,7 @@ use crate::{AlertId, Bounds, Caveat, Group, KeySet, Now, Reason, SiteId, Tick};
 
 /// What the monitors are to be of.
 #[derive(Clone, Copy)]
-pub(super) struct Setting<'a> {
+pub(super) struct MonitorSetting<'a> {
     pub now: Now,
     pub rules: &'a RuleSet,
     pub tables: &'a Tables,
@@ -80,7 +80,7 @@ impl After {
     }
 }
 
-pub(super) fn reconcile(before: Before, setting: Setting<'_>) -> After {
+pub(super) fn reconcile(before: Before, setting: MonitorSetting<'_>) -> After {
     let Before { running, scopes: old_scopes, places, may_go_on, last_sums, waits_through } = before;
     let mut old_rules: BTreeMap<_, _> =
         running.into_iter().map(|old| ((old.rule.name.clone(), old.rule.is_incoming), old)).collect();
@@ -98,7 +98,7 @@ pub(super) fn reconcile(before: Before, setting: Setting<'_>) -> After {
 }
 
 struct Reconciler<'a> {
-    setting: Setting<'a>,
+    setting: MonitorSetting<'a>,
     old_scopes: Vec<Scope>,
     places: Renumbering,
     may_go_on: bool,
@@ -139,7 +139,7 @@ impl Reconciler<'_> {
             None => self.after.changed.extend((!running.rule.is_incoming).then_some(index)),
         }
         running.blindness.renumber(&self.places);
-        let Setting { fleet, bounds, tables, .. } = self.setting;
+        let MonitorSetting { fleet, bounds, tables, .. } = self.setting;
         let hashing = LedgerProver::hashing_in(fleet, bounds);
         if running.rule.lists_limits() && running.lister.as_ref().is_none_or(|it| it.hashing() != hashing) {
             running.lister = Some(Lister::new(Limits::new(running.rule.clone(), tables), hashing));
@@ -149,7 +149,7 @@ impl Reconciler<'_> {
 
     /// The scope of these sites, which goes on from the one that they had.
     fn scope_of(&mut self, members: Vec<SiteId>) -> usize {
-        let (Setting { now, fleet, sites, .. }, scopes) = (self.setting, &mut self.after.scopes);
+        let (MonitorSetting { now, fleet, sites, .. }, scopes) = (self.setting, &mut self.after.scopes);
         *self.scope_ids.entry(members).or_insert_with_key(|members| {
             let mut scope = Scope::new(scopes.len(), fleet.clone(), members.clone());
             match self.old_scopes.iter().find(|old| old.members == *members) {
@@ -173,7 +173,7 @@ impl Reconciler<'_> {
         mut former: Monitored,
         was_ready: bool,
     ) -> Monitored {
-        let Setting { now, sites, session, .. } = self.setting;
+        let MonitorSetting { now, sites, session, .. } = self.setting;
         let (old_scope, new_scope) = (&self.old_scopes[former.scope], &mut self.after.scopes[scope]);
         let change = Regrouping::between(old_scope, new_scope, session);
         let is_same = former.monitor().rule().fingerprint == names.rule().fingerprint;
@@ -216,7 +216,8 @@ impl Reconciler<'_> {
     }
 
     fn start(&self, index: RuleIndex, names: Names, scope: usize) -> Monitored {
-        let Setting { now, rules, fleet, session, bounds, saved, unseen, watched_since, .. } = self.setting;
+        let MonitorSetting { now, rules, fleet, session, bounds, saved, unseen, watched_since, .. } =
+            self.setting;
         let (rule, lease_ms, schedule) = (names.rule().clone(), rules.lease_ms(), Schedule::set_by(rules));
         let saved = if rule.is_incoming { unseen } else { saved };
         let cadence = Cadence::of(&rule, lease_ms, schedule);

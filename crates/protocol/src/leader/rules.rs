@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use safezone_rules::Rule;
 
-use super::grouped::{GroupedRule, Part};
+use super::grouped::{GroupedRule, ScopePart};
 use super::handover::Handovers;
 use super::stopwatch::Stopwatch;
 use crate::message::{Aim, RuleIndex};
@@ -154,7 +154,7 @@ impl RunningRule {
         own.note_changes(&self.rule, changes);
         let parts = self.monitored.iter().map(|it| {
             let (monitor, keyed) = (it.monitor(), it.keyed().map(|keyed| &keyed.monitor));
-            Some(Part {
+            Some(ScopePart {
                 labels: monitor.names().labels(),
                 scope: &scopes[it.scope],
                 summary: monitor.summary()?,

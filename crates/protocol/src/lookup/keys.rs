@@ -15,14 +15,14 @@ pub struct KeyCount {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct KeyTally {
+pub(super) struct KeyCounter {
     /// The lowest hashes over all sites.
     lowest: BTreeSet<u64>,
     /// The sample of the site with the most keys.
     largest: Option<KeySample>,
 }
 
-impl KeyTally {
+impl KeyCounter {
     pub fn add(&mut self, mut sample: KeySample) {
         sample.hashes.truncate(SAMPLED_KEYS);
         self.lowest.extend(&sample.hashes);
@@ -60,7 +60,7 @@ mod tests {
     use super::*;
 
     fn count(sites: impl IntoIterator<Item = Range<u64>>) -> KeyCount {
-        let mut tally = KeyTally::default();
+        let mut tally = KeyCounter::default();
         for keys in sites {
             let keys: Vec<_> = keys.map(|key| GroupKey::new([format!("customer-{key}")])).collect();
             tally.add(KeySample::of(keys.iter().map(GroupKey::as_bytes)));

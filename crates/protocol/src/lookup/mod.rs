@@ -14,7 +14,7 @@ use safezone_rules::Rule;
 use self::exchange::Exchange;
 pub use self::exchange::{LANES, LOG_LANE, Route, lane_of};
 pub use self::keys::KeyCount;
-use self::keys::KeyTally;
+use self::keys::KeyCounter;
 use crate::message::ToSite;
 use crate::message::lookup::{Answer, Found, Lookup, Opaque, Question};
 use crate::outputs::outbox::Outbox;
@@ -42,7 +42,7 @@ struct Counting {
     to_repeat: Option<Lookup>,
     awaited: BTreeSet<SiteId>,
     /// For each rule in the question: its fingerprint, the sites that count for it, and their keys so far.
-    rules: Vec<(u64, BTreeSet<SiteId>, KeyTally)>,
+    rules: Vec<(u64, BTreeSet<SiteId>, KeyCounter)>,
 }
 
 impl Lookups {
@@ -56,7 +56,7 @@ impl Lookups {
             (
                 rule.fingerprint,
                 BTreeSet::from_iter(present().map(|view| view.site).filter(counts)),
-                KeyTally::default(),
+                KeyCounter::default(),
             )
         };
         let rules = Vec::from_iter(stored.rules.set.rules().iter().filter(|rule| rule.is_keyed()).map(tally));

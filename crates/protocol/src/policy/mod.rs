@@ -24,13 +24,13 @@ use crate::monitor::plain::{Method, PlainMonitor};
 use crate::timing::Schedule;
 
 /// One monitor, as the policy sees it.
-pub(crate) struct Subject<'a> {
+pub(crate) struct Advised<'a> {
     pub monitor: &'a PlainMonitor,
     pub scope: &'a Scope,
     pub tuner: &'a mut Tuner,
 }
 
-impl Subject<'_> {
+impl Advised<'_> {
     /// Whether its sites speak at every beat.
     fn pushes_every_beat(&self) -> bool {
         matches!(self.monitor.method(), Method::Push) && !self.monitor.cadence().is_slow
@@ -69,7 +69,7 @@ impl Policy {
         &mut self,
         now: Now,
         schedule: Schedule,
-        subjects: &mut [Subject<'a>],
+        subjects: &mut [Advised<'a>],
     ) -> Vec<Option<Advice>> {
         self.budget.refill(now, schedule);
         subjects.iter_mut().for_each(|subject| Tuner::observe(now, subject));
@@ -85,7 +85,7 @@ impl Policy {
         }
         let mut funds = Funds::new(&self.budget, self.sites, subjects.iter().map(|subject| subject.monitor));
         let mut all: Vec<Option<Advice>> = Vec::with_capacity(subjects.len());
-        let facts = |subject: &Subject<'a>| {
+        let facts = |subject: &Advised<'a>| {
             (subject.monitor, subject.scope, pushing.get(&subject.scope.id) == Some(&true))
         };
         for subject in subjects.iter_mut() {
@@ -113,7 +113,7 @@ impl Policy {
     }
 
     /// Turns to pushing before the budget is spent, since that costs 1 a beat whatever the data do.
-    fn stop_storm(&self, now: Now, subjects: &[Subject<'_>], funds: &Funds<'_>, all: &mut [Option<Advice>]) {
+    fn stop_storm(&self, now: Now, subjects: &[Advised<'_>], funds: &Funds<'_>, all: &mut [Option<Advice>]) {
         if self.budget.affords(0.0, Expense::Floors) && funds.affords(now.tick(), &[], Expense::Pushing) {
             return;
         }

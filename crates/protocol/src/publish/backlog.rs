@@ -44,12 +44,12 @@ struct Queue {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Backlog {
+pub(super) struct UnpublishedChanges {
     queues: BTreeMap<String, Queue>,
     changes: usize,
 }
 
-impl Backlog {
+impl UnpublishedChanges {
     /// How many changes wait.
     pub fn change_count(&self) -> usize {
         self.changes

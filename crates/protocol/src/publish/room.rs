@@ -16,7 +16,7 @@ const WARY_GROWTH: usize = 2;
 const WARY_MS: u64 = 10_000;
 
 #[derive(Clone, Debug)]
-pub(super) struct Room {
+pub(super) struct CommitRoom {
     /// See [`crate::Bounds::commit_bytes`].
     usual: usize,
     /// That of the next commit.
@@ -24,7 +24,7 @@ pub(super) struct Room {
     wary_until_ms: u64,
 }
 
-impl Room {
+impl CommitRoom {
     /// A leader whose commit stalls is replaced, and the next has the same changes to store. So a term is wary if the `last` was
     /// short. Leaders in a row then each store some of a storm, however slow the store is.
     pub fn new(now: Now, last: Term, usual: usize) -> Self {
@@ -77,12 +77,15 @@ mod tests {
 
     #[test]
     fn only_a_term_that_follows_a_short_one_begins_with_small_commits() {
-        assert_eq!([90, 99].map(|last| Room::new(at(100), Term(last), USUAL).bytes()), [USUAL, WARY_BYTES]);
+        assert_eq!(
+            [90, 99].map(|last| CommitRoom::new(at(100), Term(last), USUAL).bytes()),
+            [USUAL, WARY_BYTES]
+        );
     }
 
     #[test]
     fn small_commits_grow_only_while_full_ones_are_quick() {
-        let mut room = Room::new(at(100), Term(99), USUAL);
+        let mut room = CommitRoom::new(at(100), Term(99), USUAL);
         let sizes = [(10, 0), (10, 500), (250, 500)].map(|(took_ms, waiting)| {
             room.note_commit(at(101), took_ms, 0, waiting);
             room.bytes() / WARY_BYTES
@@ -92,7 +95,7 @@ mod tests {
 
     #[test]
     fn a_term_that_has_lasted_and_caught_up_has_the_usual_room() {
-        let mut room = Room::new(at(100), Term(99), USUAL);
+        let mut room = CommitRoom::new(at(100), Term(99), USUAL);
         room.note_commit(at(111), 10, 0, 0);
         assert_eq!(room.bytes(), USUAL);
     }

@@ -12,7 +12,7 @@ use crate::timing::cadence::Cadence;
 
 /// What a constraint needs to know of its rule and its site.
 #[derive(Clone, Copy)]
-pub(super) struct Context<'a> {
+pub(super) struct RuleContext<'a> {
     pub index: RuleIndex,
     pub rule: &'a Rule,
     pub cadence: Cadence,
@@ -20,7 +20,7 @@ pub(super) struct Context<'a> {
     pub history: &'a History,
 }
 
-impl Context<'_> {
+impl RuleContext<'_> {
     pub fn sample(&self, sealed: &SealedTick) -> Sample {
         sample(sealed, self.index, self.rule)
     }

@@ -1,6 +1,6 @@
 //! A site's forecast of its own margin, from how its sums moved between recent beats.
 
-use super::context::{Context, Local};
+use super::context::{Local, RuleContext};
 use crate::SealedTick;
 use crate::message::Goal;
 use crate::sums::difference;
@@ -27,7 +27,7 @@ impl Forecast {
     pub fn of(
         local: &Local,
         goal: Goal,
-        context: Context<'_>,
+        context: RuleContext<'_>,
         sealed: &SealedTick,
         is_sudden: bool,
     ) -> Option<Self> {

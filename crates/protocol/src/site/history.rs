@@ -25,7 +25,7 @@ const RECENT_GROUPS_TICKS: u64 = 45;
 
 /// A keyed rule's part of a sealed tick.
 #[derive(Clone, Debug)]
-pub(super) struct Snapshot {
+pub(super) struct SealedTable {
     pub window: Window,
     pub table: Arc<GroupSums>,
 }
@@ -109,22 +109,22 @@ impl History {
     }
 
     /// A keyed rule's groups at a tick. If they are not at hand it gives none, and says that they are no use.
-    pub fn groups_at(&self, tick: Tick, index: RuleIndex, rule: &Rule) -> Snapshot {
-        self.at(tick).and_then(|sealed| groups(sealed, index, rule)).unwrap_or_else(|| Snapshot {
+    pub fn groups_at(&self, tick: Tick, index: RuleIndex, rule: &Rule) -> SealedTable {
+        self.at(tick).and_then(|sealed| groups(sealed, index, rule)).unwrap_or_else(|| SealedTable {
             window: Window { gaps: Gaps::up_to(Caveat::Filling, tick), ..Window::default() },
             table: Arc::default(),
         })
     }
 
     /// The newest of a keyed rule's groups that are at hand.
-    pub fn latest_groups(&self, index: RuleIndex, rule: &Rule) -> Option<Snapshot> {
+    pub fn latest_groups(&self, index: RuleIndex, rule: &Rule) -> Option<SealedTable> {
         let all = self.heartbeats.iter().chain(&self.older).chain(&self.recent);
         all.rev().find_map(|sealed| groups(sealed, index, rule))
     }
 }
 
 /// A keyed rule's part of a sealed tick, unless the tick has no table for it or the table was still being filled.
-pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<Snapshot> {
+pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Option<SealedTable> {
     let found = find(sealed, index, rule)?;
     let (_, table) = sealed.groups.iter().find(|(index, _)| *index == found)?;
     // A table does not say for how long a key has been silent, so under a shorter `forget_after` any such key may be forgotten.
@@ -151,7 +151,7 @@ pub(super) fn groups(sealed: &SealedTick, index: RuleIndex, rule: &Rule) -> Opti
         window.leave_unwatched(table.turned_away());
     }
     let is_filled = !gaps.has(&Caveat::Filling);
-    is_filled.then(|| Snapshot { window, table: Arc::clone(table) })
+    is_filled.then(|| SealedTable { window, table: Arc::clone(table) })
 }
 
 /// One rule's part of a sealed tick. Ticks sealed before the rule came have zeros, and say so.

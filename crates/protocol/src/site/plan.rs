@@ -6,7 +6,7 @@ use std::sync::Arc;
 use safezone_rules::RuleSet;
 
 use super::constraint::Constraint;
-use super::context::{Context, Local};
+use super::context::{Local, RuleContext};
 use super::history::History;
 use crate::message::renumbering::Renumbering;
 use crate::message::{Ask, Directive, Order, RuleIndex, Sample};
@@ -161,7 +161,7 @@ impl SitePlan {
     fn for_each(
         &mut self,
         history: &History,
-        mut visit: impl FnMut(&mut Constraint, Context<'_>, &SealedTick) -> bool,
+        mut visit: impl FnMut(&mut Constraint, RuleContext<'_>, &SealedTick) -> bool,
     ) -> bool {
         let Some(latest) = history.latest() else { return false };
         let mut any = false;
@@ -180,7 +180,7 @@ fn context<'a>(
     schedule: Schedule,
     history: &'a History,
     index: RuleIndex,
-) -> Context<'a> {
+) -> RuleContext<'a> {
     let rule = &rules.rules()[index];
-    Context { index, rule, cadence: Cadence::of(rule, rules.lease_ms(), schedule), schedule, history }
+    RuleContext { index, rule, cadence: Cadence::of(rule, rules.lease_ms(), schedule), schedule, history }
 }

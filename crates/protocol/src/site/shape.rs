@@ -6,7 +6,7 @@
 use safezone_rules::Rule;
 use safezone_zones::Side;
 
-use super::context::{Context, Local};
+use super::context::{Local, RuleContext};
 use super::forecast::Forecast;
 use crate::SealedTick;
 use crate::message::{Aim, Floor, Goal, Promise};
@@ -14,7 +14,7 @@ use crate::tuning;
 
 /// Why new floors are stated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Cause {
+pub(super) enum FloorsCause {
     /// The leader asked, or the last ones were worn.
     Routine,
     /// One broke at a judged tick.
@@ -82,19 +82,19 @@ impl Shaper {
     pub fn shape(
         &mut self,
         local: &Local,
-        context: Context<'_>,
+        context: RuleContext<'_>,
         sealed: &SealedTick,
-        cause: Cause,
+        cause: FloorsCause,
     ) -> Promise {
         let horizon = context.schedule.heartbeat_ticks as f64;
         let mut promise = Promise {
             reference: local.reference.version,
             floors: Vec::new(),
             trend: 0.0,
-            broke: matches!(cause, Cause::Break | Cause::Alarm),
+            broke: matches!(cause, FloorsCause::Break | FloorsCause::Alarm),
         };
         (self.is_flat, self.alarm) = (true, None);
-        self.is_sudden = matches!(cause, Cause::Alarm | Cause::FollowUp);
+        self.is_sudden = matches!(cause, FloorsCause::Alarm | FloorsCause::FollowUp);
         for known in &self.known_slack {
             let Some(forecast) = Forecast::of(local, known.goal, context, sealed, self.is_sudden) else {
                 continue;

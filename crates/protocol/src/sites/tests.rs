@@ -190,7 +190,6 @@ fn a_process_that_is_silent_keeps_its_name_for_as_long_as_its_link_is_open() {
     assert!(coordinator.hears(60_100, new, 5));
 }
 
-/// Seed 40001761.
 #[test]
 fn a_clone_that_has_stopped_is_not_believed_for_a_last_report_through_a_standby() {
     let (mut coordinator, clone) = (Coordinator::new(), process(2, 2000, 5));
@@ -202,7 +201,6 @@ fn a_clone_that_has_stopped_is_not_believed_for_a_last_report_through_a_standby(
     assert!(!coordinator.hears(4000, clone, 5));
 }
 
-/// Seed 44221928.
 #[test]
 fn a_restart_that_has_had_the_only_link_is_believed_through_a_standby() {
     let (mut coordinator, new) = (Coordinator::new(), process(2, 2000, 5));
@@ -213,7 +211,6 @@ fn a_restart_that_has_had_the_only_link_is_believed_through_a_standby() {
     assert!(coordinator.hears(2100 + PATIENCE_MS, new, 5));
 }
 
-/// Seed 30001778.
 #[test]
 fn a_process_whose_disk_hangs_is_a_duplicate_all_the_same() {
     let mut coordinator = Coordinator::new();
@@ -257,7 +254,7 @@ fn only_the_process_with_the_short_log_is_told_to_repair_it() {
     assert_eq!((repair.incarnation, repair.renew), (2, Some(LogId(7))));
 }
 
-/// Seed 43217787. The log had reached 5 at 1 s, and stood at 4 when it was started at 2 s.
+/// The log had reached 5 at 1 s, and stood at 4 when it was started at 2 s.
 #[test]
 fn a_log_that_was_put_back_is_noticed_after_it_has_grown_and_been_started_again() {
     for (start_ms, doubt) in [(2000, Some(Reason::Incomplete(SITE, Caveat::LostInput))), (0, None)] {
@@ -377,7 +374,7 @@ fn ten_thousand_late_sites_are_probed_a_thousand_at_a_time_and_in_turn() {
     assert_eq!(probed.len(), 10_000);
 }
 
-/// Seed 3017623. The first process went on taking input long after the second had started.
+/// The first process went on taking input long after the second had started.
 #[test]
 fn input_is_lost_up_to_the_moment_that_a_duplicate_is_left_alone() {
     let (mut coordinator, real, clone) = (Coordinator::new(), process(1, 0, 0), process(2, 2000, 5));

@@ -12,7 +12,7 @@ use crate::{Now, SiteId, Tick};
 
 /// The absence that a site has come back from.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Absence {
+pub(super) struct PastAbsence {
     /// Since when it was missing, and how it left. `None` if it was excluded.
     missing: Option<(Tick, Option<Departure>)>,
     returned: Tick,
@@ -23,7 +23,7 @@ impl Scope {
     pub(super) fn note_latecomers(&mut self, now: Now, sites: &SiteTracker) {
         for &site in self.missing.iter().chain(&self.excluded).filter(|site| sites.is_present(**site)) {
             let missing = self.missing_since(site).map(|since| (since, self.departure(site)));
-            self.came_back.insert(site, Absence { missing, returned: now.tick() });
+            self.came_back.insert(site, PastAbsence { missing, returned: now.tick() });
         }
     }
 

@@ -66,7 +66,7 @@ pub(crate) struct Scope {
     /// Whether it has no site at hand, and some other site of the fleet is present.
     pub are_others_heard: bool,
     /// The sites that have lately returned while others are away.
-    came_back: BTreeMap<SiteId, latecomers::Absence>,
+    came_back: BTreeMap<SiteId, latecomers::PastAbsence>,
     /// The last spell in which sites were expected back.
     healing: Option<Healing>,
     doubts: Doubts,

@@ -53,7 +53,7 @@ use self::prover::{Need, Source};
 pub(crate) use self::prover::{Prover, Slot};
 use self::publishing::Setting;
 use self::review::Reviews;
-use self::slices::{Interrupted, Work};
+use self::slices::{Interrupted, StepWork};
 use self::watch::Basis;
 use crate::message::RuleIndex;
 use crate::monitor::pages::Absences;
@@ -354,7 +354,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.take_last_words(now, scope);
         let still_across_at = self.prover.still_across_at();
         is_unpublished |= std::mem::replace(&mut self.still_across_at, still_across_at) != still_across_at;
-        if is_unpublished && !self.work(now, Work::default().and_publishing(true), scope, changes) {
+        if is_unpublished && !self.work(now, StepWork::default().and_publishing(true), scope, changes) {
             return true;
         }
         // A site's return changes no doubt while another is missing.

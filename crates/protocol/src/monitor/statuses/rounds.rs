@@ -8,7 +8,7 @@ use safezone_rules::Rule;
 
 use super::past::Unjudged;
 use super::prover::{Round, Source};
-use super::slices::Work;
+use super::slices::StepWork;
 use super::watch::Basis;
 use super::watches::Mark;
 use super::{Cover, Monitor, Prover, lacks_sums};
@@ -90,7 +90,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     /// Takes in all of a round but its findings, which it gives to be judged.
-    pub(super) fn take(&mut self, now: Now, mut round: Round, scope: &Scope) -> Work {
+    pub(super) fn take(&mut self, now: Now, mut round: Round, scope: &Scope) -> StepWork {
         self.take_last_words(now, scope);
         self.note_gap(&round, scope);
         let (tick, subject, is_put_off) = (round.tick, &self.subject, self.awaits_returns(now, scope));
@@ -158,7 +158,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.follow_absences(&round, &basis, scope, (&at_hand, &gaps));
         let has_met_all = round.is_of_all_keys && !is_void && !scope.present.is_empty();
         self.keys.begin(&mut round, &basis, has_met_all.then_some(self.absences.serial));
-        Work::judging(round, basis)
+        StepWork::judging(round, basis)
     }
 
     /// The sites that a round has, and the gaps in their sums.

@@ -69,6 +69,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             state.take()
         };
         self.keys.watch_each(self.prover.workers(), alerts, saved, |(), (_, rule), watch, (_, row)| {
+            // An incident does not end at a tick before the edit that changed its sites or its limits.
             if row.is_some() {
                 let edited = if watch.alert.has_new_limits() { seeds.ended } else { subject.watched_since };
                 watch.end_nothing_before(edited);

@@ -27,7 +27,7 @@ type Findings = vec::IntoIter<(Slot, Finding)>;
 
 /// What is left of a step.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Work {
+pub(super) struct StepWork {
     seeds: Option<(Alerts, Seeds)>,
     /// A round without its findings, and those of them that have yet to be judged.
     round: Option<(Round, Basis, Findings)>,
@@ -39,7 +39,7 @@ pub(super) struct Work {
 /// A step that goes on in the next.
 #[derive(Clone, Debug)]
 pub(super) struct Interrupted {
-    work: Work,
+    work: StepWork,
     scope: Scope,
     /// Whether the monitor is to restart afterward.
     pub must_restart: bool,
@@ -66,7 +66,7 @@ impl Interrupted {
     }
 }
 
-impl Work {
+impl StepWork {
     pub fn judging(mut round: Round, basis: Basis) -> Self {
         let findings = std::mem::take(&mut round.findings).into_iter();
         Self { round: Some((round, basis, findings)), ..Self::default() }
@@ -86,7 +86,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let is_done = self.seed(saved, &mut seeds, &mut 0, self.least_room());
         self.restart(now, scope);
         if !is_done {
-            self.interrupt(Work { seeds: Some((saved.clone(), seeds)), ..Work::default() }, scope);
+            self.interrupt(StepWork { seeds: Some((saved.clone(), seeds)), ..StepWork::default() }, scope);
         }
     }
 
@@ -144,7 +144,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     /// Does as much as this step has room for. True if that is all.
-    pub(super) fn work(&mut self, now: Now, mut work: Work, scope: &Scope, changes: &mut Changes) -> bool {
+    pub(super) fn work(
+        &mut self,
+        now: Now,
+        mut work: StepWork,
+        scope: &Scope,
+        changes: &mut Changes,
+    ) -> bool {
         let is_done = self.work_on(now, &mut work, scope, changes);
         if !is_done {
             self.interrupt(work, scope);
@@ -174,7 +180,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         true
     }
 
-    fn interrupt(&mut self, work: Work, scope: &Scope) {
+    fn interrupt(&mut self, work: StepWork, scope: &Scope) {
         // The lease of a site that has just been lost no longer bounds the read lease.
         if !scope.missing.is_empty() && self.summary.as_ref().is_some_and(|it| it.is_whole) {
             self.validity = None;
@@ -201,14 +207,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.looks
     }
 
-    fn work_on(&mut self, now: Now, work: &mut Work, scope: &Scope, changes: &mut Changes) -> bool {
+    fn work_on(&mut self, now: Now, work: &mut StepWork, scope: &Scope, changes: &mut Changes) -> bool {
         let before = changes.cost;
         let is_done = self.do_slice(now, work, scope, changes);
         self.looks += changes.cost - before;
         is_done
     }
 
-    fn do_slice(&mut self, now: Now, work: &mut Work, scope: &Scope, changes: &mut Changes) -> bool {
+    fn do_slice(&mut self, now: Now, work: &mut StepWork, scope: &Scope, changes: &mut Changes) -> bool {
         let end = self.room().max(changes.cost.saturating_add(self.least_room()));
         if let Some((saved, seeds)) = &mut work.seeds {
             return self.seed(saved, seeds, &mut changes.cost, end);

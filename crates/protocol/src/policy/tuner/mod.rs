@@ -8,7 +8,7 @@ mod reference;
 use std::collections::VecDeque;
 
 use self::pushing::Savings;
-use super::Subject;
+use super::Advised;
 use super::estimate::{Estimate, newest_of};
 use super::funds::Funds;
 use crate::advice::{Advice, Why};
@@ -118,7 +118,7 @@ impl Tuner {
     }
 
     /// Takes note of the latest cut, and renews the estimate.
-    pub(super) fn observe(now: Now, Subject { monitor, scope, tuner }: &mut Subject<'_>) {
+    pub(super) fn observe(now: Now, Advised { monitor, scope, tuner }: &mut Advised<'_>) {
         let (Some(cut), cadence) = (monitor.cut(), monitor.cadence()) else { return };
         let is_new = cadence.judged_at(cut.tick) == cut.tick
             && tuner.cuts.back().is_none_or(|last| last.tick < cut.tick);

@@ -1,6 +1,6 @@
 //! What a site has stated of each bucket.
 //!
-//! After [`Book::check`], every statement is true of the table, apart from the keys that are [left out](Book::left_out).
+//! After [`SiteBook::check`], every statement is true of the table, apart from the keys that are [left out](Book::left_out).
 //! A check costs by the keys whose sums have changed.
 
 use std::cmp::Reverse;
@@ -35,7 +35,7 @@ const CLOSE_TICKS: u64 = 9_000;
 type ByBucket<T> = hashbrown::HashMap<Bucket, T, FixedState>;
 
 #[derive(Clone, Debug)]
-pub(super) struct Book {
+pub(super) struct SiteBook {
     pub chooser: Chooser,
     /// How many statements it may make unasked.
     pub credit: usize,
@@ -80,7 +80,7 @@ impl Held {
     }
 }
 
-impl Book {
+impl SiteBook {
     pub fn new(chooser: Chooser, hashing: Hashing) -> Self {
         Self {
             chooser,

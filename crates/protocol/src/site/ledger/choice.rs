@@ -6,7 +6,7 @@
 use safezone_rules::Rule;
 use safezone_zones::{Condition, KeyZones, LANES, Lanes};
 
-use super::ids::Member;
+use super::ids::BucketMember;
 use super::limits::KnownLimits;
 use crate::Row;
 use crate::message::ledger::own_limits::zones_at;
@@ -127,7 +127,7 @@ impl Chooser {
     }
 
     /// A statement that is true of a bucket's keys. It is the one that was `said` if that still serves.
-    pub fn choose(&self, mode: Mode, said: &Statement, keys: &[Member]) -> Statement {
+    pub fn choose(&self, mode: Mode, said: &Statement, keys: &[BucketMember]) -> Statement {
         let floors = match mode {
             _ if self.zones.is_none() || !keys.iter().all(|key| self.is_back(&key.sums)) => None,
             Mode::Owe => self.owe(said, keys),
@@ -138,17 +138,17 @@ impl Chooser {
         floors.unwrap_or_else(|| Statement::Pushes(self.push(said, keys)))
     }
 
-    fn debtors<'a>(&self, keys: &'a [Member]) -> impl Iterator<Item = &'a Member> {
+    fn debtors<'a>(&self, keys: &'a [BucketMember]) -> impl Iterator<Item = &'a BucketMember> {
         keys.iter().filter(|key| !self.needs_no_word(key.id, &key.sums))
     }
 
-    fn owe(&self, said: &Statement, keys: &[Member]) -> Option<Statement> {
+    fn owe(&self, said: &Statement, keys: &[BucketMember]) -> Option<Statement> {
         let mut debtors = self.debtors(keys);
         let Some(first) = debtors.next() else { return Some(Statement::NO_DEBT) };
         if self.zones_of(first.id)?.needs_witness() {
             return self.lend(Mode::Lend, said, keys);
         }
-        let tilted = |key: &Member| Some(self.zones_of(key.id)?.tilted(self.share, &key.sums));
+        let tilted = |key: &BucketMember| Some(self.zones_of(key.id)?.tilted(self.share, &key.sums));
         let (mut margin, mut only) = (tilted(first)?, Some(first.id));
         for other in debtors {
             (margin, only) = (margin.min(tilted(other)?), None);
@@ -169,7 +169,7 @@ impl Chooser {
         Some(Statement::Owes { key: only, floor: next_floor(Mode::Owe, stated, margin)? })
     }
 
-    fn lend(&self, mode: Mode, said: &Statement, keys: &[Member]) -> Option<Statement> {
+    fn lend(&self, mode: Mode, said: &Statement, keys: &[BucketMember]) -> Option<Statement> {
         let mut debtors = self.debtors(keys);
         let (debtor, None) = (debtors.next(), debtors.next()) else { return None };
         let largest = keys.iter().max_by_key(|key| self.records(&key.sums));
@@ -190,7 +190,7 @@ impl Chooser {
         Some(Statement::Lends { key, floor: next_floor(mode, stated, margin)? })
     }
 
-    fn fire(&self, mode: Mode, said: &Statement, keys: &[Member]) -> Option<Statement> {
+    fn fire(&self, mode: Mode, said: &Statement, keys: &[BucketMember]) -> Option<Statement> {
         let key = match keys {
             [] => self.named(said, keys)?,
             [only] => only.id,
@@ -213,7 +213,7 @@ impl Chooser {
     }
 
     /// A key that has left keeps a row of zeros while it is alone in its bucket, since it is likely to come back.
-    fn push(&self, said: &Statement, keys: &[Member]) -> Rows {
+    fn push(&self, said: &Statement, keys: &[BucketMember]) -> Rows {
         match said {
             Statement::Pushes(_) if keys.is_empty() => {
                 self.named(said, keys).map(|key| (key, &self.zeros)).into_iter().collect()
@@ -223,7 +223,7 @@ impl Chooser {
     }
 
     /// The one key that a statement names, unless the bucket has only others, or silent keys matter and it is forgotten.
-    fn named(&self, said: &Statement, keys: &[Member]) -> Option<KeyId> {
+    fn named(&self, said: &Statement, keys: &[BucketMember]) -> Option<KeyId> {
         let key = match said {
             Statement::Owes { key, .. } => (*key)?,
             Statement::Lends { key, .. } | Statement::Fires { key, .. } => *key,
@@ -235,7 +235,7 @@ impl Chooser {
         (keys.iter().any(|it| it.id == key) || (keys.is_empty() && !self.remembers)).then_some(key)
     }
 
-    fn sums_of<'a>(&'a self, id: KeyId, keys: &'a [Member]) -> &'a [i128] {
+    fn sums_of<'a>(&'a self, id: KeyId, keys: &'a [BucketMember]) -> &'a [i128] {
         keys.iter().find(|key| key.id == id).map_or(&self.zeros, |key| &key.sums)
     }
 }

@@ -29,7 +29,7 @@ pub(super) struct Indexed<'a> {
 
 /// One key of a bucket.
 #[derive(Clone, Debug)]
-pub(super) struct Member {
+pub(super) struct BucketMember {
     pub id: KeyId,
     pub sums: Row,
 }
@@ -89,14 +89,14 @@ impl Indexed<'_> {
     }
 
     /// The keys in these slots. Two with the same id count as one.
-    pub fn members(&self, slots: &[(KeyId, usize)]) -> SmallVec<[Member; 2]> {
-        let mut members = SmallVec::<[Member; 2]>::new();
+    pub fn members(&self, slots: &[(KeyId, usize)]) -> SmallVec<[BucketMember; 2]> {
+        let mut members = SmallVec::<[BucketMember; 2]>::new();
         for (id, sums) in slots.iter().filter_map(|&(id, slot)| Some((id, self.table.row(slot)?))) {
             match members.last_mut().filter(|last| last.id == id) {
                 Some(last) => {
                     last.sums.iter_mut().zip(sums).for_each(|(all, sum)| *all = all.wrapping_add(sum))
                 }
-                None => members.push(Member { id, sums }),
+                None => members.push(BucketMember { id, sums }),
             }
         }
         members

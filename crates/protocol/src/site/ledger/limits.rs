@@ -8,7 +8,7 @@ use safezone_rules::{GroupKey, Rule};
 use crate::KeySet;
 use crate::message::ledger::own_limits::OwnLimits;
 use crate::message::ledger::{Hashing, KeyId, LimitsChange};
-use crate::site::history::Snapshot;
+use crate::site::history::SealedTable;
 
 #[derive(Clone, Debug)]
 pub(super) struct KnownLimits {
@@ -65,8 +65,8 @@ impl KnownLimits {
     }
 
     /// If only some keys are watched, it matters to nobody that the site has had no room for others.
-    pub fn narrow(&self, snapshot: &mut Snapshot, max_key_bytes: usize) {
-        let Snapshot { window, table, .. } = snapshot;
+    pub fn narrow(&self, snapshot: &mut SealedTable, max_key_bytes: usize) {
+        let SealedTable { window, table, .. } = snapshot;
         let Some(watched) = self.watched.as_ref().filter(|_| window.crowded) else { return };
         let lacks =
             |key: &&[u8]| key.len() > max_key_bytes || (table.may_lack(key) && table.find(key).is_none());

@@ -7,13 +7,13 @@ use crate::message::stream::{Malformed, Stream};
 use crate::wire::ledger::SiteCodec;
 
 /// What the leader has written.
-pub(super) enum Heard {
+pub(super) enum LeadersLine {
     Request(Request),
     Limits(LimitsChange),
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Line {
+pub(super) struct SiteLine {
     pub stream: Stream,
     layout: Layout,
     codec: SiteCodec,
@@ -24,7 +24,7 @@ pub(super) struct Line {
     is_early: bool,
 }
 
-impl Line {
+impl SiteLine {
     /// A stream that begins from nothing. If the leader has offered another, it first declines that.
     pub fn new(layout: Layout, declines: bool, is_urgent: bool) -> Self {
         let (codec, transcript) = (
@@ -52,10 +52,10 @@ impl Line {
         Self { stream, expects_limits: false, is_early: true, ..self }
     }
 
-    pub fn read(&mut self) -> Result<Option<Heard>, Malformed> {
+    pub fn read(&mut self) -> Result<Option<LeadersLine>, Malformed> {
         while let Some(bytes) = self.stream.read()? {
             if std::mem::take(&mut self.expects_limits) {
-                return Ok(Some(Heard::Limits(LimitsChange::decode(&bytes)?)));
+                return Ok(Some(LeadersLine::Limits(LimitsChange::decode(&bytes)?)));
             }
             if self.is_early && bytes.is_empty() {
                 self.is_early = false;
@@ -66,7 +66,7 @@ impl Line {
                 Request::Spell(wanted) => {
                     self.stream.write(&self.codec.spell(&wanted).map_err(|_| Malformed)?)
                 }
-                request => return Ok(Some(Heard::Request(request))),
+                request => return Ok(Some(LeadersLine::Request(request))),
             }
         }
         Ok(None)

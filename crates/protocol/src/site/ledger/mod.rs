@@ -19,7 +19,7 @@ use std::sync::Arc;
 use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use self::ids::KeyIds;
-use self::sender::{Sender, Source};
+use self::sender::{Sender, SumsSource};
 use super::history::{self, History};
 use crate::message::ledger::{Hashing, LedgerReport};
 use crate::message::{Order, RuleIndex};
@@ -85,7 +85,7 @@ impl Running {
 
     fn advance(&mut self, history: &History, sealed: Tick, ids: &mut KeyIds) {
         let (index, limits) = (self.index, self.sender.book.chooser.limits.clone());
-        self.sender.advance(&mut Source {
+        self.sender.advance(&mut SumsSource {
             index,
             rule: &self.rules.rules()[index],
             history,

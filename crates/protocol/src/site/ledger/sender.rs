@@ -6,12 +6,12 @@ use std::sync::Arc;
 use safezone_rules::{GroupKey, Rule};
 
 use super::Urgency;
-use super::book::Book;
+use super::book::SiteBook;
 use super::choice::Chooser;
 use super::ids::KeyIds;
 use super::kept::Kept;
 use super::limits::{KnownLimits, Outcome};
-use super::line::{Heard, Line};
+use super::line::{LeadersLine, SiteLine};
 use super::spared::Spared;
 use crate::message::RuleIndex;
 use crate::message::ledger::{
@@ -19,7 +19,7 @@ use crate::message::ledger::{
     LimitsChange, MAX_RESERVED, PACKET_BYTES, Reply, Request, Resumption, StreamId, Terms, Update, Window,
 };
 use crate::message::stream::Malformed;
-use crate::site::history::{History, Snapshot};
+use crate::site::history::{History, SealedTable};
 use crate::timing::BEAT_TICKS;
 use crate::{Bounds, Tick};
 
@@ -42,7 +42,7 @@ const SMALL_SIZE: u8 = 24;
 const STATEMENT_BYTES: usize = 8;
 
 /// What a sender reads its sums from.
-pub(super) struct Source<'a> {
+pub(super) struct SumsSource<'a> {
     pub index: RuleIndex,
     pub rule: &'a Rule,
     pub history: &'a History,
@@ -52,14 +52,14 @@ pub(super) struct Source<'a> {
     pub kept: Kept,
 }
 
-impl Source<'_> {
-    fn at(&self, tick: Tick) -> Snapshot {
+impl SumsSource<'_> {
+    fn at(&self, tick: Tick) -> SealedTable {
         let mut snapshot = self.all_keys_at(tick);
         self.limits.narrow(&mut snapshot, self.rule.key_limits.max_key_bytes);
         snapshot
     }
 
-    fn all_keys_at(&self, tick: Tick) -> Snapshot {
+    fn all_keys_at(&self, tick: Tick) -> SealedTable {
         self.kept.at(tick).unwrap_or_else(|| self.history.groups_at(tick, self.index, self.rule))
     }
 }
@@ -68,14 +68,14 @@ impl Source<'_> {
 pub(super) struct Sender {
     pub id: StreamId,
     pub terms: Terms,
-    pub book: Book,
+    pub book: SiteBook,
     /// The keys to keep room for: those that the leader has asked for, and the watched ones if not all are.
     pub reserved: Arc<[GroupKey]>,
     asked_room: Vec<GroupKey>,
     pub urgency: Urgency,
     start: u64,
     /// It is `None` once the other end has sent what no correct one could.
-    line: Option<Line>,
+    line: Option<SiteLine>,
     window: u64,
     /// The bytes up to this offset need no window.
     storm_end: u64,
@@ -103,7 +103,7 @@ impl Sender {
         let (book, line) = earlier.map(|it| (it.book, it.line)).unzip();
         let (mut book, do_statements_stand) = match book {
             Some(book) => book.reopen(chooser, hashing),
-            None => (Book::new(chooser, hashing), false),
+            None => (SiteBook::new(chooser, hashing), false),
         };
         let line = match line.flatten().zip(entries).filter(|_| do_statements_stand) {
             Some((line, entries)) => {
@@ -111,7 +111,7 @@ impl Sender {
             }
             None => {
                 book.restate_all();
-                Line::new(layout, order.mirrored.is_some(), order.terms.interval <= BEAT_TICKS)
+                SiteLine::new(layout, order.mirrored.is_some(), order.terms.interval <= BEAT_TICKS)
             }
         };
         Self {
@@ -171,8 +171,8 @@ impl Sender {
             && let Some(heard) = line.read()?
         {
             match heard {
-                Heard::Limits(change) => self.take_limits(change),
-                Heard::Request(request) => self.requests.push_back(request),
+                LeadersLine::Limits(change) => self.take_limits(change),
+                LeadersLine::Request(request) => self.requests.push_back(request),
             }
         }
         Ok(())
@@ -209,7 +209,7 @@ impl Sender {
     }
 
     /// Deals with every request and judged tick that the history allows.
-    pub fn advance(&mut self, source: &mut Source) {
+    pub fn advance(&mut self, source: &mut SumsSource) {
         while self.line.is_some() {
             let checked = self.checked.as_ref().map(|(tick, _)| *tick);
             let is_ready = |request: &mut Request| match request {
@@ -256,12 +256,12 @@ impl Sender {
         self.line.as_ref().is_some_and(|line| line.stream.unacked() > self.usable_window())
     }
 
-    fn check(&mut self, tick: Tick, source: &mut Source) {
+    fn check(&mut self, tick: Tick, source: &mut SumsSource) {
         let snapshot = source.at(tick);
         if !snapshot.window.is_blank() {
             self.book.spare(Spared::of(&snapshot, &self.reserved, source.rule, self.terms.hashing));
         }
-        let Snapshot { window, table, .. } = snapshot;
+        let SealedTable { window, table, .. } = snapshot;
         // With no table the update says nothing of any key. Withdrawing the statements would only mean sending them again.
         let is_urgent = self.said.is_some() && self.terms.interval <= BEAT_TICKS;
         let is_storm = !window.is_blank() && self.book.check(&table, source.ids, tick, is_urgent);
@@ -281,7 +281,7 @@ impl Sender {
         };
         let most = self.part_size.filter(|size| update.changes.len() / 2 > *size).unwrap_or(usize::MAX);
         update.into_parts(most).for_each(|part| self.write(&Frame::Update(part), urgency));
-        if let Some(Line { stream, .. }) = self.line.as_ref().filter(|_| is_storm) {
+        if let Some(SiteLine { stream, .. }) = self.line.as_ref().filter(|_| is_storm) {
             self.storm_end = stream.acked() + stream.unacked().min(STORM_BYTES);
         }
     }
@@ -297,7 +297,7 @@ impl Sender {
         Update { tick, window, again, size, keys, changes }
     }
 
-    fn serve(&mut self, request: Request, source: &mut Source) {
+    fn serve(&mut self, request: Request, source: &mut SumsSource) {
         let may_wait = matches!(request, Request::Direct(Direction { may_wait: true, .. }));
         let frame = match request {
             Request::Direct(direction) => Frame::Reply(self.reply(&direction, source)),
@@ -320,7 +320,7 @@ impl Sender {
         self.write(&frame, if may_wait { Urgency::Silent } else { Urgency::Due });
     }
 
-    fn reply(&mut self, direction: &Direction, source: &mut Source) -> Reply {
+    fn reply(&mut self, direction: &Direction, source: &mut SumsSource) -> Reply {
         let (tick, interval) = (self.checked.as_ref().map_or(direction.tick, |it| it.0), self.terms.interval);
         let buckets = Vec::from_iter(direction.directives.iter().map(|(bucket, _)| *bucket));
         let behind = (tick.since(direction.tick) / interval).min(Reply::MAX_EARLIER as u64);
@@ -337,7 +337,7 @@ impl Sender {
         Reply { update, earlier, names }
     }
 
-    fn answer(&self, tick: Tick, buckets: &[Bucket], source: &mut Source) -> Answer {
+    fn answer(&self, tick: Tick, buckets: &[Bucket], source: &mut SumsSource) -> Answer {
         let (snapshot, hashing) = (source.at(tick), self.terms.hashing);
         let spared = Spared::of(&snapshot, &self.reserved, source.rule, hashing);
         let indexed = source.ids.index(&snapshot.table);
@@ -365,7 +365,7 @@ impl Sender {
     }
 
     fn usable_window(&self) -> u64 {
-        let Some(Line { stream, .. }) = &self.line else { return 0 };
+        let Some(SiteLine { stream, .. }) = &self.line else { return 0 };
         // See `PACKET_BYTES`.
         let is_withheld =
             stream.sent() == 0 && self.window <= PACKET_BYTES as u64 && stream.unacked() > self.window;
@@ -408,9 +408,9 @@ fn in_quarters(count: u128) -> u8 {
 }
 
 /// The keys of some buckets, at the first of these ticks that has a table.
-fn names(ticks: [Tick; 2], buckets: &[Bucket], source: &mut Source) -> Vec<GroupKey> {
+fn names(ticks: [Tick; 2], buckets: &[Bucket], source: &mut SumsSource) -> Vec<GroupKey> {
     let mut snapshots = ticks.into_iter().filter(|_| !buckets.is_empty()).map(|tick| source.at(tick));
-    let Some(Snapshot { table, .. }) = snapshots.find(|it| !it.window.is_blank()) else {
+    let Some(SealedTable { table, .. }) = snapshots.find(|it| !it.window.is_blank()) else {
         return Vec::new();
     };
     let indexed = source.ids.index(&table);

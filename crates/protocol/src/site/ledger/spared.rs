@@ -6,10 +6,10 @@
 use safezone_rules::{GroupKey, Rule};
 use smallvec::SmallVec;
 
-use super::ids::Member;
+use super::ids::BucketMember;
 use crate::Row;
 use crate::message::ledger::{Bucket, Hashing, KeyId};
-use crate::site::history::Snapshot;
+use crate::site::history::SealedTable;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Spared {
@@ -21,8 +21,8 @@ pub(super) struct Spared {
 }
 
 impl Spared {
-    pub fn of(snapshot: &Snapshot, named: &[GroupKey], rule: &Rule, hashing: Hashing) -> Self {
-        let Snapshot { window, table, .. } = snapshot;
+    pub fn of(snapshot: &SealedTable, named: &[GroupKey], rule: &Rule, hashing: Hashing) -> Self {
+        let SealedTable { window, table, .. } = snapshot;
         // Where silent keys are remembered, a row of zeros says that this one is.
         let named = if window.crowded && rule.key_limits.forget_after_ticks == 0 { named } else { &[] };
         let is_spared = |key: &&[u8]| {
@@ -38,15 +38,15 @@ impl Spared {
     /// A bucket's keys, with those of its own.
     pub fn join(
         &self,
-        mut keys: SmallVec<[Member; 2]>,
+        mut keys: SmallVec<[BucketMember; 2]>,
         bucket: Bucket,
         hashing: Hashing,
-    ) -> SmallVec<[Member; 2]> {
+    ) -> SmallVec<[BucketMember; 2]> {
         let range = hashing.ids(bucket);
         let from = self.ids.partition_point(|id| id < range.start());
         for &id in self.ids[from..].iter().take_while(|id| range.contains(id)) {
             if let Err(place) = keys.binary_search_by_key(&id, |key| key.id) {
-                keys.insert(place, Member { id, sums: self.zeros.clone() });
+                keys.insert(place, BucketMember { id, sums: self.zeros.clone() });
             }
         }
         keys

@@ -19,14 +19,14 @@ const MOST_WAITING: usize = 16;
 
 /// A list, and how many came before it.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Edition {
+pub(super) struct ListEdition {
     pub number: u64,
     pub list: List,
 }
 
 /// The answer that a round needs.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Need {
+pub(super) struct NeededAnswer {
     pub tick: Tick,
     /// It must be under this edition, or a later one.
     pub edition: u64,
@@ -42,21 +42,21 @@ struct Heading {
 }
 
 impl Heading {
-    fn meets(self, need: Need) -> bool {
+    fn meets(self, need: NeededAnswer) -> bool {
         self.tick == need.tick && self.edition >= need.edition
     }
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Line {
+pub(super) struct HashLine {
     id: u32,
     /// The incarnation of the process at the other end, and the number that it has for the stream.
     peer: (Option<u64>, Option<u64>),
     stream: Stream,
     /// That of the last request.
-    requested: Edition,
+    requested: ListEdition,
     /// Those of the requests that no answer which has come follows. Each says whether it asks for a tick.
-    unserved: VecDeque<(Edition, bool)>,
+    unserved: VecDeque<(ListEdition, bool)>,
     /// How many requests the last answer that has come follows, and the edition that it is under.
     served: (u64, u64),
     /// The answers that have yet to be taken, each with the lists that the site has followed since the one before.
@@ -71,7 +71,7 @@ pub(super) struct Line {
     held_up_ms: u64,
 }
 
-impl Line {
+impl HashLine {
     pub fn new(id: u32) -> Self {
         Self { id, ..Self::default() }
     }
@@ -119,7 +119,7 @@ impl Line {
     }
 
     /// Whether [`Self::shown`] is the answer that is needed.
-    pub fn meets(&self, need: Need) -> bool {
+    pub fn meets(&self, need: NeededAnswer) -> bool {
         self.taken.is_some_and(|it| it.meets(need))
     }
 
@@ -129,7 +129,7 @@ impl Line {
     }
 
     /// Takes answers up to the one that is needed. If that has not come and none is on its way, it asks for it, and says so.
-    pub fn seek(&mut self, need: Need, edition: &Edition) -> Result<bool, Malformed> {
+    pub fn seek(&mut self, need: NeededAnswer, edition: &ListEdition) -> Result<bool, Malformed> {
         if !self.meets(need) {
             self.take_answers(
                 self.waiting.iter().position(|(it, ..)| it.meets(need)).map_or(0, |nth| nth + 1),
@@ -153,7 +153,7 @@ impl Line {
     }
 
     /// Has the site follow an edition from its next answer on. True if that is news.
-    pub fn tell(&mut self, edition: &Edition) -> bool {
+    pub fn tell(&mut self, edition: &ListEdition) -> bool {
         let is_news = self.requested.number < edition.number;
         if is_news {
             self.request(edition, None);
@@ -161,7 +161,7 @@ impl Line {
         is_news
     }
 
-    fn request(&mut self, edition: &Edition, tick: Option<Tick>) {
+    fn request(&mut self, edition: &ListEdition, tick: Option<Tick>) {
         self.stream.write(&encode(&Request::between(&self.requested.list, &edition.list, tick)));
         self.unserved.push_back((edition.clone(), tick.is_some()));
         self.requested = edition.clone();

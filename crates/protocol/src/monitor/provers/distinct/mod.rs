@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use safezone_rules::GroupKey;
 use safezone_rules::distinct::COUNT_SUM;
 
-use self::line::{Line, Need};
-use self::wanted::Wanted;
+use self::line::{HashLine, NeededAnswer};
+use self::wanted::WantedKeys;
 use super::ledger::{Allowance, Backlog, Posting, Route};
 use crate::message::Report;
 use crate::message::distinct::{HashOrder, HashReport};
@@ -37,9 +37,9 @@ const MAX_TRANSFER_MS: u64 = 10_000;
 #[derive(Clone, Debug)]
 pub(crate) struct Unions {
     interval: u64,
-    wanted: Wanted,
+    wanted: WantedKeys,
     /// There are none while no key is wanted, so a calm rule costs what any total does.
-    lines: BTreeMap<SiteId, Line>,
+    lines: BTreeMap<SiteId, HashLine>,
     /// What the id of the last line was made of.
     last_id: (u64, u64),
     /// The sites that have bytes to come.
@@ -62,7 +62,7 @@ struct Held {
     totals: Vec<(usize, GroupKey)>,
     /// Those for which the hashes at hand were too few.
     again: Vec<(usize, GroupKey)>,
-    need: Need,
+    need: NeededAnswer,
     /// The sites that have yet to meet that need, and since when on the steady clock.
     awaited: (Vec<SiteId>, u64),
 }
@@ -105,7 +105,7 @@ impl Unions {
         let ago = |rounds: u64| now.tick() - rounds * self.interval;
         self.wanted.forget(ago(KEPT_ROUNDS), ago(2 * KEPT_ROUNDS));
         self.lines.values_mut().for_each(|line| line.grant.note_round());
-        let (need, present) = (Need { tick: round.tick, edition: 0 }, scope.present.clone());
+        let (need, present) = (NeededAnswer { tick: round.tick, edition: 0 }, scope.present.clone());
         self.held = Some(Held {
             round,
             sites,
@@ -148,7 +148,7 @@ impl Unions {
         for &(site, _) in held.sites.iter().filter(|(site, _)| is_present(*site, scope)) {
             let line = self.lines.entry(site).or_insert_with(|| {
                 self.last_id.0 = now.unix_ms.max(self.last_id.0 + 1);
-                Line::new(id_of(self.last_id))
+                HashLine::new(id_of(self.last_id))
             });
             match line.seek(held.need, self.wanted.edition()) {
                 Ok(_) if line.meets(held.need) => continue,
@@ -168,7 +168,7 @@ impl Unions {
         let (mut lines, round) = (Vec::new(), &mut held.round);
         for &(site, log) in &held.sites {
             let has_its_hashes =
-                |line: &&Line| line.log().is_some() && log.is_none_or(|it| line.log() == Some(it));
+                |line: &&HashLine| line.log().is_some() && log.is_none_or(|it| line.log() == Some(it));
             match at_hand
                 .get(&site)
                 .map(|line| &**line)
@@ -284,7 +284,7 @@ impl Unions {
     fn awaited(&self) -> impl Iterator<Item = (SiteId, u64)> {
         self.held.iter().flat_map(move |Held { awaited: (sites, since_ms), .. }| {
             sites.iter().map(move |site| {
-                let moved_ms = self.lines.get(site).map_or(0, Line::moved_ms);
+                let moved_ms = self.lines.get(site).map_or(0, HashLine::moved_ms);
                 (*site, moved_ms.clamp(*since_ms, since_ms + MAX_TRANSFER_MS))
             })
         })

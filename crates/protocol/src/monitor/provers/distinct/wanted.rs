@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use safezone_rules::GroupKey;
 use safezone_rules::distinct::Bound;
 
-use super::line::Edition;
+use super::line::ListEdition;
 use crate::Tick;
 
 #[derive(Clone, Copy, Debug)]
@@ -18,13 +18,13 @@ struct Entry {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Wanted {
+pub(super) struct WantedKeys {
     keys: BTreeMap<GroupKey, Entry>,
-    edition: Edition,
+    edition: ListEdition,
     has_changed: bool,
 }
 
-impl Wanted {
+impl WantedKeys {
     /// A round needs a key, for which the sites' counts add up to `total`.
     pub fn want(&mut self, key: &GroupKey, total: u64, now: Tick) {
         let known = self.keys.get_mut(key).map(|entry| {
@@ -68,10 +68,10 @@ impl Wanted {
     }
 
     /// The list as it is now.
-    pub fn edition(&mut self) -> &Edition {
+    pub fn edition(&mut self) -> &ListEdition {
         if std::mem::take(&mut self.has_changed) {
             let list = self.keys.iter().map(|(key, entry)| (key.clone(), entry.bound)).collect();
-            self.edition = Edition { number: self.edition.number + 1, list };
+            self.edition = ListEdition { number: self.edition.number + 1, list };
         }
         &self.edition
     }

@@ -6,7 +6,7 @@ use std::vec::IntoIter;
 use serde::{Deserialize, Serialize};
 
 use super::book::Book;
-use super::panel::Role;
+use super::panel::SiteRole;
 use crate::message::Share;
 use crate::message::ledger::{
     Bucket, Entry, Frame, Layout, Reply, Request, Statement, StreamMark, Transcript,
@@ -191,7 +191,7 @@ impl LedgerCopy {
     /// The site's statements go into the totals as they come, so that a new leader only has to take out the missing.
     fn begin(&mut self, site: SiteId, stream: StreamCopy) {
         self.book.strike(&[site]);
-        self.book.count(site, Some(Role { share: self.share, pushes_all: stream.layout.pushes_all }));
+        self.book.count(site, Some(SiteRole { share: self.share, pushes_all: stream.layout.pushes_all }));
         self.streams.insert(site, stream);
     }
 

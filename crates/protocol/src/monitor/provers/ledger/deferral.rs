@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use super::findings::Listed;
 use super::proof::Proof;
-use super::steps::Lacks;
+use super::steps::Obstacles;
 use super::unsent::Unsent;
 use super::{Attempt, LedgerProver, Phase};
 use crate::message::ledger::{Bucket, Mode};
@@ -66,7 +66,7 @@ impl LedgerProver {
     }
 
     /// The open buckets that the round cannot close without, unless that is so of all.
-    pub(super) fn pressing(&self, now: Now, lacks: &Lacks, keys: &Keys) -> Option<Vec<Bucket>> {
+    pub(super) fn pressing(&self, now: Now, lacks: &Obstacles, keys: &Keys) -> Option<Vec<Bucket>> {
         // Any key that is across must have crossed since the last round.
         let is_undisturbed = keys.round() + self.cadence.interval == self.tick
             && !(self.news.has_other_sites || self.has_lost_past)
@@ -92,7 +92,7 @@ impl LedgerProver {
     }
 
     /// Lets those sites of a step for all sites wait that nothing pressing is asked of.
-    pub(super) fn defer_replies(&mut self, unsent: &mut Unsent, lacks: &Lacks) {
+    pub(super) fn defer_replies(&mut self, unsent: &mut Unsent, lacks: &Obstacles) {
         if let Some(pressing) = lacks.pressing.as_ref().filter(|_| self.may_defer()) {
             let needed = self.sites_to_direct(self.panel.sites().to_vec(), pressing, Mode::Push);
             let needed = BTreeSet::from_iter(needed.into_iter().chain(self.silent_sites()));
@@ -113,7 +113,7 @@ impl LedgerProver {
     }
 
     /// Whether the round can close although these buckets are open. It then lists those that go on firing.
-    pub(super) fn closes_ahead(&mut self, lacks: &Lacks, listed: &mut Listed, keys: &Keys) -> bool {
+    pub(super) fn closes_ahead(&mut self, lacks: &Obstacles, listed: &mut Listed, keys: &Keys) -> bool {
         let closes = self.deferral.stage == Stage::Asked
             && lacks.pressing.as_ref().is_some_and(Vec::is_empty)
             && (lacks.names.is_empty() && self.silent_sites().next().is_none());

@@ -4,7 +4,7 @@
 //! leave. So a round makes up for departures only once. What later ones open was proved with their floors at the round's
 //! tick, and is left to the next round.
 
-use super::steps::Lacks;
+use super::steps::Obstacles;
 use super::{LedgerProver, Phase};
 use crate::message::ledger::Bucket;
 use crate::monitor::scope::Scope;
@@ -66,7 +66,7 @@ impl LedgerProver {
     }
 
     /// Takes out the buckets that are open only for such later departures. True if there are any.
-    pub(super) fn leave_to_next_round(&self, lacks: &mut Lacks) -> bool {
+    pub(super) fn leave_to_next_round(&self, lacks: &mut Obstacles) -> bool {
         let open = lacks.open.len();
         if let Some(asked) = self.departures.asked.as_ref().filter(|_| self.departures.are_too_many()) {
             lacks.open.retain(|bucket| asked.binary_search(bucket).is_ok());

@@ -7,7 +7,7 @@ use super::copy::StreamCopy;
 use super::excuse::Excuse;
 use super::grant::{Allowance, Grant};
 use super::recorder::{CatchUp, Recorder};
-use super::unread::{Origin, Unread};
+use super::unread::{FrameOrigin, Unread};
 use crate::message::Report;
 use crate::message::ledger::{
     Answer, Bucket, Chunk, Direction, Frame, KeyId, Layout, LedgerReport, MOST_INHERITED, Mode, Reply,
@@ -481,7 +481,7 @@ impl Feed {
         }
         self.grant.take(now, stream, &section.chunk, affords)?;
         *catch_up = recorder.begin_report(self.credit, stream)?.map(Box::new);
-        let origin = unread.latest_with(Origin { through: report.through, log: report.log });
+        let origin = unread.latest_with(FrameOrigin { through: report.through, log: report.log });
         while let Some(bytes) = stream.read()? {
             unread.push(bytes, origin);
         }
@@ -533,7 +533,7 @@ impl Feed {
         if follows && parts.len() <= most { Ok(()) } else { Err(Malformed) }
     }
 
-    fn take_update(&mut self, report: Origin, update: Update, is_news: bool) -> Result<(), Malformed> {
+    fn take_update(&mut self, report: FrameOrigin, update: Update, is_news: bool) -> Result<(), Malformed> {
         let (Update { tick, window, again, size, keys, changes }, terms) = (update, self.line.terms);
         let is_sound = self.line.heard.is_none_or(|(last, _)| last <= tick)
             && (terms.from..=report.through).contains(&tick)
@@ -560,7 +560,11 @@ impl Feed {
         Ok(())
     }
 
-    fn take_reply(&mut self, report: Origin, Reply { update, earlier, .. }: Reply) -> Result<(), Malformed> {
+    fn take_reply(
+        &mut self,
+        report: FrameOrigin,
+        Reply { update, earlier, .. }: Reply,
+    ) -> Result<(), Malformed> {
         let Some(Asked::Direct { tick, directives, .. }) = self.take_asked(true) else {
             return Err(Malformed);
         };

@@ -39,14 +39,14 @@ pub(super) fn windows_at(feeds: &BTreeMap<SiteId, Feed>, tick: Tick) -> Vec<(Sit
 }
 
 /// How to read the sums of one tick, given the sites' windows.
-pub(super) struct Reading<'a> {
+pub(super) struct SumsReader<'a> {
     rule: &'a Rule,
     crowded: Vec<(SiteId, &'a Window)>,
     /// Whether some site's sums are lacking, or too young to have every silent key.
     may_lack_silent_keys: bool,
 }
 
-impl<'a> Reading<'a> {
+impl<'a> SumsReader<'a> {
     pub fn new(rule: &'a Rule, windows: &[(SiteId, &'a Window)], scope: &Scope) -> Self {
         let is_young =
             |cause: &Caveat| matches!(cause, Caveat::ShortLog | Caveat::LacksField(_) | Caveat::Filling);
@@ -121,7 +121,7 @@ impl LedgerProver {
             other => other,
         };
         let windows = windows_at(&self.feeds, self.tick);
-        let reading = Reading::new(&self.rule, &windows, scope);
+        let reading = SumsReader::new(&self.rule, &windows, scope);
         let holes = holes_in(windows.iter().map(|(site, window)| (*site, &window.gaps)));
         let exact = |exact| self.exact_finding(&reading, exact, keys);
         let firing = listed.firing.into_iter().map(|slot| (slot, Finding::Proved { across: true }));
@@ -190,7 +190,7 @@ impl LedgerProver {
 
     pub(super) fn exact_finding(
         &self,
-        reading: &Reading<'_>,
+        reading: &SumsReader<'_>,
         (slot, sums): Pushed,
         keys: &Keys,
     ) -> (Slot, Finding) {

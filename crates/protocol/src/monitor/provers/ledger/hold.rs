@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::LedgerProver;
 use super::feed::Feed;
-use super::unsent::Wish;
+use super::unsent::ModeWish;
 use crate::message::ledger::{Direction, Mode, Reply, Request};
 use crate::monitor::statuses::Keys;
 use crate::timing::BEAT_TICKS;
@@ -93,7 +93,7 @@ impl LedgerProver {
     }
 
     /// Drops the releases that an overloaded round has no time for, which are all while the rule has yet to have a status.
-    pub(super) fn ration_releases(&mut self, advised: &mut Vec<(Vec<SiteId>, Wish)>) {
+    pub(super) fn ration_releases(&mut self, advised: &mut Vec<(Vec<SiteId>, ModeWish)>) {
         let most = match self.rounds {
             _ if !self.is_overloaded() => return,
             0 => 0,

@@ -121,7 +121,7 @@ pub(super) struct Inbox {
 }
 
 /// Some sites' queues, in order, which are out of the inbox while they are read. Each has what it has brought.
-pub(crate) struct Reading(Vec<(SiteId, Cost, Queue, Option<Brought>)>);
+pub(crate) struct TakenQueues(Vec<(SiteId, Cost, Queue, Option<Brought>)>);
 
 impl LedgerMonitor {
     /// Takes in any report of a site's, with its sections for this rule. One that adds to the stream waits to be
@@ -218,15 +218,18 @@ impl LedgerMonitor {
     }
 
     /// Do [the jobs](Self::reading_jobs) next, and then [end it](Self::end_reading).
-    pub fn begin_reading(&mut self, mut sites: Vec<(SiteId, Cost)>) -> Reading {
+    pub fn begin_reading(&mut self, mut sites: Vec<(SiteId, Cost)>) -> TakenQueues {
         let LedgerProver { inbox, .. } = &mut self.prover;
         sites.sort_unstable_by_key(|(site, _)| *site);
         let take = |(site, cost)| Some((site, cost, inbox.take(site)?, None));
-        Reading(sites.into_iter().filter_map(take).collect())
+        TakenQueues(sites.into_iter().filter_map(take).collect())
     }
 
     /// One for each site, with about its statements.
-    pub fn reading_jobs<'a>(&'a mut self, Reading(reading): &'a mut Reading) -> Vec<(usize, Job<'a>)> {
+    pub fn reading_jobs<'a>(
+        &'a mut self,
+        TakenQueues(reading): &'a mut TakenQueues,
+    ) -> Vec<(usize, Job<'a>)> {
         let LedgerProver { feeds, book, changes_per_step, .. } = &mut self.prover;
         let (book, most) = (&*book, changes_per_step.div_ceil(JOBS_IN_A_SLICE));
         let feeds = feeds.some_mut(&Vec::from_iter(reading.iter().map(|(site, ..)| *site)));
@@ -237,7 +240,7 @@ impl LedgerMonitor {
     }
 
     /// Gives how many statements have been read.
-    pub fn end_reading(&mut self, Reading(mut reading): Reading) -> usize {
+    pub fn end_reading(&mut self, TakenQueues(mut reading): TakenQueues) -> usize {
         self.catch_up(reading.iter_mut().map(|(site, .., brought)| (*site, brought)));
         let mut statements = 0;
         for (site, _, queue, brought) in reading {

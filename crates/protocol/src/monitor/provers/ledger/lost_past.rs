@@ -12,7 +12,7 @@ use crate::message::ledger::own_limits::zones_at;
 use crate::{Now, SiteId};
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Recovery {
+pub(super) struct RecoveryLimits {
     /// The digest of the keys' own limits that the rest was worked out for.
     limits: Option<u64>,
     /// The strictest `recover_at` of any key, and the zones that it has if a site's silence can speak of those.
@@ -22,7 +22,7 @@ pub(super) struct Recovery {
     unheard: Vec<SiteId>,
 }
 
-impl Recovery {
+impl RecoveryLimits {
     /// A site's [`Terms::recover_at`](crate::message::ledger::Terms::recover_at).
     pub fn number_for(&self, site: SiteId) -> Option<f64> {
         self.number.filter(|_| self.unheard.binary_search(&site).is_ok())
@@ -50,7 +50,7 @@ impl LedgerProver {
         let is_alike =
             |it: &KeyZones| self.zones.as_ref().is_some_and(|own| own.needs_witness() == it.needs_witness());
         let zones = number.and_then(|it| zones_at(&self.rule.condition, it)).filter(is_alike);
-        self.recovery = Recovery { limits, number, zones, unheard: Vec::new() };
+        self.recovery = RecoveryLimits { limits, number, zones, unheard: Vec::new() };
         self.book.change_all();
     }
 }

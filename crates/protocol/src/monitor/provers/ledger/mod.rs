@@ -89,7 +89,7 @@ enum Phase {
     /// It waits for updates and replies, and then judges what has changed.
     Gathering(Attempt),
     /// These buckets are open, or some names or cuts are lacking. The next orders ask for them, with the policy's advice.
-    Directing(Attempt, steps::Lacks),
+    Directing(Attempt, steps::Obstacles),
     /// The kernel has had it.
     Closed,
 }
@@ -156,7 +156,7 @@ pub(crate) struct LedgerProver {
     hold: hold::Hold,
     survey: Option<survey::Survey>,
     /// What the round's last survey found to be lacking, if that was of a storm.
-    surveyed: Option<steps::Lacks>,
+    surveyed: Option<steps::Obstacles>,
     deferral: deferral::Deferral,
     departures: departures::Departures,
     /// See [`Scope::latecomers`].
@@ -186,7 +186,7 @@ pub(crate) struct LedgerProver {
     news: sites::News,
     /// Whether the store has lost what became of the alerts, so that any key beyond `recover_at` may have had one.
     has_lost_past: bool,
-    recovery: lost_past::Recovery,
+    recovery: lost_past::RecoveryLimits,
     /// Whether a round has closed since then, and the last had every key that may be beyond `recover_at`.
     has_seen_every_key: bool,
 
@@ -202,7 +202,7 @@ pub(crate) struct LedgerProver {
     /// The sites whose last words have yet to be taken down.
     leaving: VecDeque<SiteId>,
     left_out: LeftOut,
-    orders: orders::Orders,
+    orders: orders::StandingOrders,
     inbox: inbox::Inbox,
     unsent: Unsent,
     /// See [`Bounds::changes_per_step`].
@@ -287,7 +287,7 @@ impl LedgerProver {
                 statements: bounds.changes_per_step.max(1),
                 directives: 1,
             },
-            orders: orders::Orders::new(
+            orders: orders::StandingOrders::new(
                 bounds,
                 subject.names.rule().key_limits.max_groups,
                 scope.members.len(),
@@ -357,7 +357,7 @@ impl LedgerProver {
             self.finish_query(now, scope, keys);
         }
         if let Some(mut round) = self.answered.pop_front() {
-            // Judging them can take many steps.
+            // Judging them can take many steps, and a site that has returned meanwhile is not in the answers.
             if scope.present.iter().any(|site| self.answered_with.binary_search(site).is_err()) {
                 round.flaw.get_or_insert(Reason::MissingSites);
             }

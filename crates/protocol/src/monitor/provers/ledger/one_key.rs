@@ -2,7 +2,7 @@
 
 use safezone_rules::GroupKey;
 
-use super::panel::Role;
+use super::panel::SiteRole;
 use super::proof::Proof;
 use super::{LedgerProver, NEWS_MS, Phase};
 use crate::monitor::scope::Scope;
@@ -60,7 +60,7 @@ impl LedgerProver {
                 .get(site)
                 .filter(|it| !it.owes_update(self.tick) && it.next_step(self.tick).is_none());
             feed.and_then(|feed| feed.stated_at(self.tick)).is_some_and(|stated| {
-                let role = Role { share: stated.terms.share, pushes_all: stated.terms.pushes_all };
+                let role = SiteRole { share: stated.terms.share, pushes_all: stated.terms.pushes_all };
                 let is_whole = stated.window.gaps.flaw().is_none() && !stated.window.crowded;
                 (is_whole && self.limits.is_in_force(stated.edition))
                     && self.book.panel().role_of(*site) == Some(role)

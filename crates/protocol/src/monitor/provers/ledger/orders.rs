@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use safezone_rules::GroupKey;
 
 use super::feed::Brought;
-use super::unsent::Wish;
+use super::unsent::ModeWish;
 use super::{Allowance, LedgerMonitor, LedgerProver, credit};
 use crate::advice::LedgerAdvice;
 use crate::message::ledger::{LedgerOrder, MAX_RESERVED, Mode, Request};
@@ -77,7 +77,7 @@ pub(crate) struct Backlog {
 
 /// What the sites are told, beside requests.
 #[derive(Clone, Debug)]
-pub(super) struct Orders {
+pub(super) struct StandingOrders {
     posted: BTreeMap<SiteId, Posting>,
     /// Whether every site is to push every key.
     pub is_storm: bool,
@@ -95,7 +95,7 @@ pub(super) struct Orders {
     delivered: Vec<(u64, u64)>,
 }
 
-impl Orders {
+impl StandingOrders {
     pub fn new(Bounds { statements: budget, few_keys, .. }: Bounds, max_groups: usize, sites: usize) -> Self {
         let (posted, is_storm, speak_until, reserved, backlogged, delivered) = Default::default();
         let credit = credit::level(budget, max_groups, vec![0; sites]);
@@ -187,7 +187,7 @@ impl LedgerProver {
 
     /// Takes the keys that are no longer named out of the reserves that are used up, or that a site no longer has in full.
     fn give_back_room(&mut self) {
-        let Orders { reserved, next_sweep, .. } = &mut self.orders;
+        let StandingOrders { reserved, next_sweep, .. } = &mut self.orders;
         if self.tick < *next_sweep {
             return;
         }
@@ -277,7 +277,7 @@ impl LedgerMonitor {
                     });
                     advised.push((
                         prover.sites_to_direct(sites, &buckets, mode),
-                        Wish { buckets, mode, except: [].into() },
+                        ModeWish { buckets, mode, except: [].into() },
                     ));
                 }
                 LedgerAdvice::Pass if prover.pass_step() => return,

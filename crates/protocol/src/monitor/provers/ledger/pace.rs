@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::feed::Feed;
 use super::proof::KeyTally;
-use super::steps::Lacks;
+use super::steps::Obstacles;
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::Keys;
@@ -70,7 +70,13 @@ impl LedgerProver {
     ///
     /// A site that is ahead of the round answers each directive for every tick between, so a late round costs more than
     /// the next would.
-    pub(super) fn pass_late_round(&mut self, now: Now, attempt: Attempt, lacks: &Lacks, keys: &Keys) -> bool {
+    pub(super) fn pass_late_round(
+        &mut self,
+        now: Now,
+        attempt: Attempt,
+        lacks: &Obstacles,
+        keys: &Keys,
+    ) -> bool {
         let lacks_nothing =
             lacks.open.is_empty() && lacks.names.is_empty() && self.silent_sites().next().is_none();
         if self.holds_sites() || lacks_nothing {

@@ -22,12 +22,12 @@ pub(crate) struct Panel {
 
 /// How one site's statements count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Role {
+pub(crate) struct SiteRole {
     pub share: Share,
     pub pushes_all: bool,
 }
 
-impl Role {
+impl SiteRole {
     /// The share that its floors may use up.
     pub fn share_for_floors(self) -> u64 {
         if self.pushes_all { 0 } else { self.share.0.into() }
@@ -36,7 +36,7 @@ impl Role {
 
 impl Panel {
     /// Gives a site a role, or takes it off.
-    pub(super) fn set(&mut self, site: SiteId, role: Option<Role>) {
+    pub(super) fn set(&mut self, site: SiteId, role: Option<SiteRole>) {
         let (old, place) = (self.role_of(site), self.sites.partition_point(|other| *other < site));
         self.sites.splice(place..place + usize::from(old.is_some()), role.map(|_| site));
         self.shares.resize(self.shares.len().max(site.index() + 1), None);
@@ -46,9 +46,9 @@ impl Panel {
             self.selective.1 + usize::from(is_selective) - usize::from(self.is_selective(site));
         self.selective.0.grow(site.index() + 1);
         self.selective.0.set(site.index(), is_selective);
-        self.selective_share += role.map_or(0, Role::share_for_floors);
-        self.selective_share -= old.map_or(0, Role::share_for_floors);
-        self.largest_share = self.largest_share.max(role.map_or(0, Role::share_for_floors));
+        self.selective_share += role.map_or(0, SiteRole::share_for_floors);
+        self.selective_share -= old.map_or(0, SiteRole::share_for_floors);
+        self.largest_share = self.largest_share.max(role.map_or(0, SiteRole::share_for_floors));
     }
 
     /// The most that the floors of so many sites may use up.
@@ -73,8 +73,8 @@ impl Panel {
         self.selective.0.contains(site.index())
     }
 
-    pub(super) fn role_of(&self, site: SiteId) -> Option<Role> {
-        Some(Role { share: self.share_of(site)?, pushes_all: !self.is_selective(site) })
+    pub(super) fn role_of(&self, site: SiteId) -> Option<SiteRole> {
+        Some(SiteRole { share: self.share_of(site)?, pushes_all: !self.is_selective(site) })
     }
 
     /// The sites that go by directives, how many they are, and their shares added up.

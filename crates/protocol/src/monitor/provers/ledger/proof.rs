@@ -136,7 +136,7 @@ mod tests {
     use safezone_zones::Side;
 
     use super::super::Book;
-    use super::super::panel::Role;
+    use super::super::panel::SiteRole;
     use super::*;
     use crate::SiteId;
     use crate::message::ledger::{Hashing, Mode, Statement};
@@ -177,7 +177,7 @@ mod tests {
         let bare = std::iter::repeat_n(Statement::Pushes(Default::default()), 3);
         for (site, statement) in (0..).map(SiteId).zip(bare.chain([Statement::Lends { key: 0, floor: -10 }]))
         {
-            book.count(site, Some(Role { share: SHARE, pushes_all: false }));
+            book.count(site, Some(SiteRole { share: SHARE, pushes_all: false }));
             book.state(site, false, &[(0, statement)]);
         }
         let proof =
@@ -193,7 +193,7 @@ mod tests {
         let with_debtors = |sites| {
             let mut book = Book::new(Hashing { secret: 0, bits: 26 }, condition.dims());
             for site in (0..sites).map(SiteId) {
-                book.count(site, Some(Role { share: Share(0), pushes_all: false }));
+                book.count(site, Some(SiteRole { share: Share(0), pushes_all: false }));
                 book.state(site, false, &[(0, Statement::Owes { key: Some(0), floor: -1 })]);
             }
             let tally = book.tally(0);
@@ -224,7 +224,7 @@ mod tests {
                 for (total, sums) in totals.iter_mut().zip(&sums) {
                     *total = crate::sums::add_up(dims, [&total[..], sums]);
                 }
-                book.count(site, Some(Role { share: SHARE, pushes_all: false }));
+                book.count(site, Some(SiteRole { share: SHARE, pushes_all: false }));
                 book.state(site, false, &[(0, statement(&zones, sums, choice))]);
             }
             let is_across = totals.each_ref().map(|sums| condition.judge(sums).side() == Some(Side::Across));

@@ -157,7 +157,7 @@ impl Answers {
             let workers = workers.for_statements(parts().map(|(_, part)| part.rows.len()).sum());
             let mut totals = workers.map(Vec::from_iter(0..1 << JOB_BITS), |job| self.totals(nth, job));
             let windows = Vec::from_iter(parts().map(|(site, part)| (site, &part.window)));
-            let reading = findings::Reading::new(rule, &windows, scope);
+            let reading = findings::SumsReader::new(rule, &windows, scope);
             let finding = |&slot: &Slot| {
                 let id = named.id(slot);
                 let is_at = |site| self.row(&self.by_site[&site][nth], id).is_some();

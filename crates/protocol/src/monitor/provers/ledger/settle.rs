@@ -6,7 +6,7 @@ use safezone_zones::{Condition, Side};
 
 use super::book::Marks;
 use super::proof::{KeyTally, Proof, Tally};
-use super::steps::Lacks;
+use super::steps::Obstacles;
 use super::survey::{Attendance, STORM_KEYS, Survey};
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, KeyId};
@@ -39,8 +39,8 @@ impl LedgerProver {
         }
         if !self.has_updates_of(self.tick) {
             if self.may_step_ahead(now, attempt) && self.judge_changes() && !self.open.is_empty() {
-                let lacks = self.with_open_buckets(Lacks::default());
-                let lacks = Lacks { newcomers: Vec::new(), ..lacks };
+                let lacks = self.with_open_buckets(Obstacles::default());
+                let lacks = Obstacles { newcomers: Vec::new(), ..lacks };
                 if self.cheap_step_end_ms(now, attempt, &lacks).is_some() && !self.has_lapsed(now) {
                     self.phase = Phase::Directing(attempt, lacks);
                 }
@@ -84,7 +84,7 @@ impl LedgerProver {
         let Survey { mut listed, lacks, mut across, .. } = survey;
         self.counts.nameless = lacks.names.len();
         let needs_cut = lacks.needs_cut || !listed.exact.is_empty() || !lacks.names.is_empty();
-        let lacks = Lacks { needs_cut, ..lacks };
+        let lacks = Obstacles { needs_cut, ..lacks };
         self.surveyed = (self.notable.len() > STORM_KEYS).then(|| lacks.clone());
         let mut lacks = self.with_open_buckets(lacks);
         let leans_on_lost_sites = self.leave_to_next_round(&mut lacks);

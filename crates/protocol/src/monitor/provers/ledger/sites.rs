@@ -5,7 +5,7 @@
 //! no longer has its past ticks, so a key that had yet to be cut at such a tick starts its wait at the next one.
 
 use super::feed::Feed;
-use super::panel::Role;
+use super::panel::SiteRole;
 use super::{Attempt, LedgerProver, Panel, Phase};
 use crate::message::Share;
 use crate::message::ledger::{Bucket, Statement, Terms};
@@ -280,7 +280,7 @@ impl LedgerProver {
         for (site, feed) in self.feeds.iter() {
             if let Some(stated) = feed.stated_at(self.tick).filter(|it| !it.window.is_blank()) {
                 let Terms { share, pushes_all, .. } = stated.terms;
-                panel.set(*site, Some(Role { share, pushes_all }));
+                panel.set(*site, Some(SiteRole { share, pushes_all }));
             }
         }
         if panel.differences(&self.panel).next().is_some() {

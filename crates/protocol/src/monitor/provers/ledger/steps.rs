@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::findings::has_records;
 use super::proof::KeyTally;
-use super::unsent::{Draft, Unsent, Wish};
+use super::unsent::{Draft, ModeWish, Unsent};
 use super::{Attempt, LedgerProver, NEWS_MS, Phase};
 use crate::message::ledger::{Bucket, KeyId, Mode, Statement};
 use crate::timing::{BEAT_TICKS, PATIENCE_MS, PROMISE_MS};
@@ -51,7 +51,7 @@ const STRAGGLERS: usize = 16;
 
 /// What stands in the way of closing a round.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Lacks {
+pub(super) struct Obstacles {
     /// In order.
     pub open: Vec<Bucket>,
     /// The keys that are across or may be, and have no name yet.
@@ -68,7 +68,7 @@ pub(super) struct Lacks {
     pub pressing: Option<Vec<Bucket>>,
 }
 
-impl Lacks {
+impl Obstacles {
     pub fn is_large(&self) -> bool {
         self.directives > LARGE_STEP && self.newcomers.is_empty()
     }
@@ -76,7 +76,7 @@ impl Lacks {
 
 impl LedgerProver {
     /// Adds the buckets that are open to what a survey has found.
-    pub(super) fn with_open_buckets(&self, mut lacks: Lacks) -> Lacks {
+    pub(super) fn with_open_buckets(&self, mut lacks: Obstacles) -> Obstacles {
         lacks.open.extend(&self.open);
         lacks.open.sort_unstable();
         lacks.open.dedup();
@@ -93,7 +93,7 @@ impl LedgerProver {
         lacks
     }
 
-    pub(super) fn needs_step(&self, attempt: Attempt, lacks: &Lacks) -> bool {
+    pub(super) fn needs_step(&self, attempt: Attempt, lacks: &Obstacles) -> bool {
         !lacks.open.is_empty()
             // A leader that has no pause between its rounds can send releases only in a step.
             || (attempt.steps == 0 && self.hold.owes_releases() && self.pushed.len() > MANY_OPEN)
@@ -157,7 +157,7 @@ impl LedgerProver {
     }
 
     /// Drafts the directives that have been advised, together with all that the round lacks.
-    pub(super) fn take_step(&mut self, now: Now, mut advised: Vec<(Vec<SiteId>, Wish)>) {
+    pub(super) fn take_step(&mut self, now: Now, mut advised: Vec<(Vec<SiteId>, ModeWish)>) {
         self.ration_releases(&mut advised);
         let (attempt, lacks) = match std::mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Directing(attempt, lacks) => (attempt, lacks),
@@ -169,7 +169,7 @@ impl LedgerProver {
         if !lacks.newcomers.is_empty() {
             return self.direct_newcomers(attempt, lacks);
         }
-        let is_of_use = |(sites, wish): &(Vec<SiteId>, Wish)| {
+        let is_of_use = |(sites, wish): &(Vec<SiteId>, ModeWish)| {
             !sites.is_empty()
                 && wish.mode == Mode::Push
                 && wish.buckets.iter().any(|bucket| lacks.open.binary_search(bucket).is_ok())
@@ -188,7 +188,7 @@ impl LedgerProver {
         let except: Arc<[Bucket]> = if is_cheap { [].into() } else { lacks.open[..].into() };
         advised
             .into_iter()
-            .for_each(|(sites, wish)| unsent.add(sites, Wish { except: except.clone(), ..wish }));
+            .for_each(|(sites, wish)| unsent.add(sites, ModeWish { except: except.clone(), ..wish }));
         if !is_cheap {
             self.departures.note_full_step(&lacks.open);
             if !self.cadence.is_slow && lacks.directives >= WORTH_A_LATE_STEP.end {
@@ -196,7 +196,7 @@ impl LedgerProver {
             }
             let has_replied = |site: &SiteId| self.feeds[site].owes_reply().is_none();
             let sites = self.panel.sites().iter().copied().filter(has_replied).collect();
-            let wish = Wish { buckets: lacks.open.clone(), mode: Mode::Push, except: [].into() };
+            let wish = ModeWish { buckets: lacks.open.clone(), mode: Mode::Push, except: [].into() };
             unsent.add(self.sites_to_direct(sites, &lacks.open, Mode::Push), wish);
         }
         // An open key may turn out to be across, and with the 3 s deadline there is no time to ask again.
@@ -215,7 +215,7 @@ impl LedgerProver {
             // Otherwise these sites would get a second order for those.
             let sites =
                 self.sites_to_direct(unsent.directions.keys().copied().collect(), &lacks.stale, Mode::Push);
-            unsent.add(sites, Wish { buckets: lacks.stale.clone(), mode: Mode::Push, except: [].into() });
+            unsent.add(sites, ModeWish { buckets: lacks.stale.clone(), mode: Mode::Push, except: [].into() });
         } else {
             self.defer_replies(&mut unsent, &lacks);
         }
@@ -229,21 +229,21 @@ impl LedgerProver {
     pub(super) fn ask_for_stale_keys(&mut self, buckets: Vec<Bucket>) {
         if !buckets.is_empty() && std::mem::replace(&mut self.refreshed, self.tick) != self.tick {
             let sites = self.sites_to_direct(self.panel.sites().to_vec(), &buckets, Mode::Push);
-            self.unsent.add(sites, Wish { buckets, mode: Mode::Push, except: [].into() });
+            self.unsent.add(sites, ModeWish { buckets, mode: Mode::Push, except: [].into() });
         }
     }
 
     /// A site that joins opens every key that the others push, or state firing floors for. Its own sums close those again.
-    fn direct_newcomers(&mut self, attempt: Attempt, Lacks { open, newcomers, .. }: Lacks) {
+    fn direct_newcomers(&mut self, attempt: Attempt, Obstacles { open, newcomers, .. }: Obstacles) {
         self.veterans.extend(newcomers.iter().map(|site| (*site, self.feeds[site].id())));
         self.phase = Phase::Gathering(Attempt { patient_until_ms: None, needs_every_reply: true, ..attempt });
         let sites = self.sites_to_direct(newcomers, &open, Mode::Push);
         self.unsent = Unsent { is_awaited: true, ..Unsent::default() };
-        self.unsent.add(sites, Wish { buckets: open, mode: Mode::Push, except: [].into() });
+        self.unsent.add(sites, ModeWish { buckets: open, mode: Mode::Push, except: [].into() });
     }
 
     /// Until when the round would wait for a step that asks only some sites, if it has the time for one.
-    pub(super) fn cheap_step_end_ms(&self, now: Now, attempt: Attempt, lacks: &Lacks) -> Option<u64> {
+    pub(super) fn cheap_step_end_ms(&self, now: Now, attempt: Attempt, lacks: &Obstacles) -> Option<u64> {
         // Asking every site for all that is open would then cost more time than it spares, in this round and the next.
         let is_too_large = lacks.is_large()
             && (self.cadence.is_slow
@@ -275,7 +275,7 @@ impl LedgerProver {
     fn ask_for_names(
         &self,
         directions: &mut BTreeMap<SiteId, Draft>,
-        lacks: &Lacks,
+        lacks: &Obstacles,
         steps: u32,
         is_cheap: bool,
     ) {

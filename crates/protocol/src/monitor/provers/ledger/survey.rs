@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::LedgerProver;
 use super::findings::Listed;
 use super::proof::{KeyTally, Proof};
-use super::steps::Lacks;
+use super::steps::Obstacles;
 use crate::message::ledger::{Bucket, KeyId};
 use crate::monitor::statuses::{Keys, Slot};
 
@@ -48,7 +48,7 @@ pub(super) struct Survey {
     pub last: Option<Bucket>,
     pub attendance: Attendance,
     pub listed: Listed,
-    pub lacks: Lacks,
+    pub lacks: Obstacles,
     /// Under a long `for`, the keys with an alert that it has looked at and found across.
     pub across: FixedBitSet,
 }
@@ -60,7 +60,7 @@ type Alerts = SmallVec<[(KeyId, Slot); 1]>;
 #[derive(Default)]
 struct Found {
     listed: Listed,
-    lacks: Lacks,
+    lacks: Obstacles,
     /// See [`LedgerProver::known_across`].
     known_across: Vec<Slot>,
     /// See [`Survey::across`].

@@ -13,26 +13,26 @@ const MOST_MEMORY: usize = 64 << 20;
 
 /// What the latest report said of a frame's site, once that frame was complete.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Origin {
+pub(super) struct FrameOrigin {
     pub through: Tick,
     pub log: LogId,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Unread {
-    frames: VecDeque<(Vec<u8>, Origin)>,
+    frames: VecDeque<(Vec<u8>, FrameOrigin)>,
     /// The one before them if it lacks ids, with since when on the steady clock, and its bytes.
-    lacking: Option<(Origin, (u64, usize))>,
-    latest: Option<Origin>,
+    lacking: Option<(FrameOrigin, (u64, usize))>,
+    latest: Option<FrameOrigin>,
 }
 
 impl Unread {
     /// A report that was overtaken can complete the frames of later ones.
-    pub fn latest_with(&mut self, origin: Origin) -> Origin {
+    pub fn latest_with(&mut self, origin: FrameOrigin) -> FrameOrigin {
         *self.latest.insert(self.latest.filter(|it| it.through > origin.through).unwrap_or(origin))
     }
 
-    pub fn push(&mut self, bytes: Vec<u8>, origin: Origin) {
+    pub fn push(&mut self, bytes: Vec<u8>, origin: FrameOrigin) {
         self.frames.push_back((bytes, origin));
     }
 
@@ -60,7 +60,7 @@ impl Unread {
         now: Now,
         recorder: &mut Recorder,
         guess: &impl Fn(Bucket) -> Option<KeyId>,
-    ) -> Result<Option<(Frame, Origin)>, Malformed> {
+    ) -> Result<Option<(Frame, FrameOrigin)>, Malformed> {
         let mut frame = None;
         while frame.is_none() {
             let (next, Self { frames, lacking, .. }) = (self.next_place(), &mut *self);

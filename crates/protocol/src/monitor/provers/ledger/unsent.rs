@@ -14,7 +14,7 @@ use crate::{Now, SiteId, Tick};
 
 /// Some sites are to state some buckets in one mode.
 #[derive(Clone, Debug)]
-pub(super) struct Wish {
+pub(super) struct ModeWish {
     pub buckets: Vec<Bucket>,
     pub mode: Mode,
     /// It does not apply to these, which are in order.
@@ -25,7 +25,7 @@ pub(super) struct Wish {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Draft {
     /// All sites share them. Each has the places of the buckets that this site has yet to be sent, which are in order.
-    wishes: Vec<(Arc<Wish>, Range<usize>)>,
+    wishes: Vec<(Arc<ModeWish>, Range<usize>)>,
     pub names: Vec<Bucket>,
     /// See [`Direction::may_wait`].
     pub may_wait: bool,
@@ -42,7 +42,7 @@ pub(super) struct Unsent {
 }
 
 impl Unsent {
-    pub fn add(&mut self, sites: Vec<SiteId>, mut wish: Wish) {
+    pub fn add(&mut self, sites: Vec<SiteId>, mut wish: ModeWish) {
         wish.buckets.sort_unstable();
         let (all, wish) = (0..wish.buckets.len(), Arc::new(wish));
         for site in sites {
@@ -76,7 +76,7 @@ impl Draft {
             let lower = last & !(1 << bit);
             if count(lower) > most { lower } else { last }
         });
-        let split = |(wish, places): &mut (Arc<Wish>, Range<usize>)| {
+        let split = |(wish, places): &mut (Arc<ModeWish>, Range<usize>)| {
             let middle = places.start + up_to(last, &wish.buckets[places.clone()]);
             (wish.clone(), middle..std::mem::replace(&mut places.end, middle))
         };
@@ -88,7 +88,7 @@ impl Draft {
     fn into_direction(self, book: &Book, site: SiteId, tick: Tick) -> Direction {
         let (mut directives, mut names) = (Vec::with_capacity(self.len()), self.names);
         for (wish, places) in self.wishes {
-            let Wish { buckets, mode, except } = &*wish;
+            let ModeWish { buckets, mode, except } = &*wish;
             let needed =
                 book.unfollowed(&buckets[places], site, *mode).filter(|it| except.binary_search(it).is_err());
             directives.extend(needed.map(|bucket| (bucket, *mode)));

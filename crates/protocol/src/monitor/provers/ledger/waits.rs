@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::LedgerProver;
-use super::findings::{Reading, windows_at};
+use super::findings::{SumsReader, windows_at};
 use super::proof::KeyTally;
 use crate::Tick;
 use crate::monitor::provers::cut::holes_in;
@@ -30,7 +30,7 @@ impl LedgerProver {
         keys: &Keys,
     ) -> Round {
         let windows = windows_at(&self.feeds, self.tick);
-        let reading = Reading::new(&self.rule, &windows, scope);
+        let reading = SumsReader::new(&self.rule, &windows, scope);
         let holes = holes_in(windows.iter().map(|(site, window)| (*site, &window.gaps)));
         let if_wanted = |slot: Slot| {
             let id = self.named.id(slot);

@@ -15,10 +15,10 @@ use fixedbitset::FixedBitSet;
 use prefetch_index::prefetch_index;
 
 pub(super) use self::shard::Marks;
-use self::shard::{Account, BATCH, Entry, Judged, Shard, Speaker};
+use self::shard::{Account, BATCH, BucketEntry, Judged, Shard, Speaker};
 use self::site_set::SiteSet;
 use self::totals::Shift;
-use super::panel::{Panel, Role};
+use super::panel::{Panel, SiteRole};
 use super::proof::Tally;
 use crate::message::ledger::{Bucket, Hashing, KeyId, Mode, Statement};
 use crate::{SiteId, Workers};
@@ -33,7 +33,7 @@ const JOB_BUCKETS: usize = 256;
 pub(super) type Restatement<'a> = (SiteId, bool, &'a [(Bucket, Statement)]);
 
 /// What has been found of some buckets, by shard.
-pub(super) struct Verdicts(Vec<(usize, Judged)>);
+pub(super) struct BucketVerdicts(Vec<(usize, Judged)>);
 
 /// The statements of one monitor's sites, whether or not those count for the round.
 #[derive(Clone, Debug)]
@@ -61,11 +61,11 @@ impl Book {
     }
 
     #[inline]
-    fn entry(&self, bucket: Bucket) -> Option<&Entry> {
+    fn entry(&self, bucket: Bucket) -> Option<&BucketEntry> {
         self.shards[self.shard_of(bucket)].entry(bucket)
     }
 
-    fn entries(&self) -> impl Iterator<Item = &Entry> {
+    fn entries(&self) -> impl Iterator<Item = &BucketEntry> {
         self.shards.iter().flat_map(Shard::entries)
     }
 
@@ -241,11 +241,12 @@ impl Book {
 
     /// What those sites state about a bucket, added up.
     pub fn tally(&self, bucket: Bucket) -> Tally {
-        self.entry(bucket).map_or_else(|| self.tally_of(&Entry::default()), |entry| self.tally_of(entry))
+        self.entry(bucket)
+            .map_or_else(|| self.tally_of(&BucketEntry::default()), |entry| self.tally_of(entry))
     }
 
     #[inline]
-    fn tally_of(&self, entry: &Entry) -> Tally {
+    fn tally_of(&self, entry: &BucketEntry) -> Tally {
         let (selective, count, share) = self.panel.selective();
         let with_floors = count - entry.pushers.count_among(selective);
         Tally {
@@ -310,11 +311,11 @@ impl Book {
     }
 
     /// Has the totals count a site's statements in this role, or not at all.
-    pub(crate) fn count(&mut self, site: SiteId, role: Option<Role>) {
+    pub(crate) fn count(&mut self, site: SiteId, role: Option<SiteRole>) {
         self.count_all(&[(site, role)]);
     }
 
-    fn count_all(&mut self, roles: &[(SiteId, Option<Role>)]) {
+    fn count_all(&mut self, roles: &[(SiteId, Option<SiteRole>)]) {
         let mut shifts = Vec::new();
         for &(site, role) in roles {
             let old = self.panel.role_of(site);
@@ -357,19 +358,27 @@ impl Book {
     }
 
     /// Judges about so many of the buckets that have changed. The book must not change until they are [marked](Self::mark).
-    pub(super) fn judge(&self, most: usize, judge: impl Fn(Bucket, &Tally) -> Marks + Sync) -> Verdicts {
+    pub(super) fn judge(
+        &self,
+        most: usize,
+        judge: impl Fn(Bucket, &Tally) -> Marks + Sync,
+    ) -> BucketVerdicts {
         self.judge_entries(most, |bucket, entry| judge(bucket, &self.tally_of(entry)))
     }
 
-    fn judge_entries(&self, most: usize, judge: impl Fn(Bucket, &Entry) -> Marks + Sync) -> Verdicts {
+    fn judge_entries(
+        &self,
+        most: usize,
+        judge: impl Fn(Bucket, &BucketEntry) -> Marks + Sync,
+    ) -> BucketVerdicts {
         let shards = Vec::from_iter(self.shards.iter().enumerate().filter(|(_, shard)| shard.changed() > 0));
         let workers = self.workers.for_statements(shards.iter().map(|(_, shard)| shard.changed()).sum());
         let each = most.div_ceil(shards.len().max(1));
-        Verdicts(workers.map(shards, |(nth, shard)| (nth, shard.judge(each, &judge))))
+        BucketVerdicts(workers.map(shards, |(nth, shard)| (nth, shard.judge(each, &judge))))
     }
 
     /// `note` gets the old marks and the new of each bucket that is notable or gets other marks.
-    pub(super) fn mark(&mut self, verdicts: Verdicts, mut note: impl FnMut(Bucket, Marks, Marks)) {
+    pub(super) fn mark(&mut self, verdicts: BucketVerdicts, mut note: impl FnMut(Bucket, Marks, Marks)) {
         verdicts.0.into_iter().for_each(|(nth, judged)| self.shards[nth].mark(judged, &mut note));
     }
 

@@ -5,7 +5,7 @@ use std::slice::from_ref;
 use fixedbitset::FixedBitSet;
 use prefetch_index::prefetch_index;
 
-use super::super::panel::Role;
+use super::super::panel::SiteRole;
 use super::page::Page;
 use super::site_set::SiteSet;
 use super::totals::{Shift, Totals};
@@ -30,7 +30,7 @@ pub(crate) struct Marks {
 /// What the sites state about one bucket, other than what they state without a word.
 #[derive(Clone, Debug, Default)]
 #[repr(C, align(64))]
-pub(super) struct Entry {
+pub(super) struct BucketEntry {
     /// With none, its place is free.
     pub bucket: Option<Bucket>,
     pub totals: Totals,
@@ -41,7 +41,7 @@ pub(super) struct Entry {
     pub marks: Marks,
 }
 
-impl Entry {
+impl BucketEntry {
     #[inline]
     fn prefetch(&self) {
         prefetch_index(from_ref(&self.bucket), 0);
@@ -80,7 +80,7 @@ pub(super) struct Account {
 pub(super) struct Speaker {
     pub site: SiteId,
     pub pushes_all: bool,
-    pub role: Option<Role>,
+    pub role: Option<SiteRole>,
 }
 
 /// What has been found of the first buckets that had changed.
@@ -101,7 +101,7 @@ pub(super) struct Shard {
     accounts: Vec<Account>,
     /// Where each bucket's entry is.
     places: Places,
-    entries: Vec<Entry>,
+    entries: Vec<BucketEntry>,
     free: Vec<usize>,
     /// The places of all buckets that some site pushes, and of some that none does any more.
     pushed: FixedBitSet,
@@ -116,7 +116,7 @@ impl Shard {
     }
 
     #[inline]
-    pub fn entry(&self, bucket: Bucket) -> Option<&Entry> {
+    pub fn entry(&self, bucket: Bucket) -> Option<&BucketEntry> {
         Some(&self.entries[self.places.get(bucket)? as usize])
     }
 
@@ -124,7 +124,7 @@ impl Shard {
     pub fn prefetch(&self, buckets: &[Bucket]) {
         let entries = || buckets.iter().filter_map(|bucket| self.entry(*bucket));
         buckets.iter().for_each(|bucket| self.places.prefetch(*bucket));
-        entries().for_each(Entry::prefetch);
+        entries().for_each(BucketEntry::prefetch);
         entries().for_each(|entry| entry.prefetch_parts(SiteId(0)));
     }
 
@@ -133,7 +133,7 @@ impl Shard {
         self.places.prefetch(bucket);
     }
 
-    pub fn entries(&self) -> &[Entry] {
+    pub fn entries(&self) -> &[BucketEntry] {
         &self.entries
     }
 
@@ -221,7 +221,7 @@ impl Shard {
         self.change_all();
     }
 
-    fn shift_all(&mut self, site: SiteId, cells: &Page, shift: Shift, also: impl Fn(&mut Entry)) {
+    fn shift_all(&mut self, site: SiteId, cells: &Page, shift: Shift, also: impl Fn(&mut BucketEntry)) {
         let (mut cells, mut batch, mut places) =
             (cells.iter(self.hashing).peekable(), Vec::new(), [0; BATCH]);
         while cells.peek().is_some() {
@@ -263,7 +263,7 @@ impl Shard {
 
     fn add(&mut self, bucket: Bucket) -> usize {
         let place = self.free.pop().unwrap_or_else(|| {
-            self.entries.push(Entry::default());
+            self.entries.push(BucketEntry::default());
             self.changed.0.grow(self.entries.capacity());
             self.entries.len() - 1
         });
@@ -283,7 +283,7 @@ impl Shard {
     }
 
     /// Judges up to so many of the buckets that have changed. Nothing may change until they are [marked](Self::mark).
-    pub fn judge(&self, most: usize, judge: impl Fn(Bucket, &Entry) -> Marks) -> Judged {
+    pub fn judge(&self, most: usize, judge: impl Fn(Bucket, &BucketEntry) -> Marks) -> Judged {
         let mut judged = Judged { count: most.min(self.changed.1), ..Judged::default() };
         for batch in Vec::from_iter(self.changed.0.ones().take(judged.count)).chunks(BATCH) {
             batch.iter().for_each(|place| self.entries[*place].prefetch());
@@ -313,7 +313,7 @@ impl Shard {
                 self.pushed.remove(place);
             }
             if marks == Marks::default() && entry.is_blank() {
-                *entry = Entry::default();
+                *entry = BucketEntry::default();
                 self.places.remove(bucket);
                 self.free.push(place);
             }

@@ -100,7 +100,7 @@ proptest! {
                     stated.retain(|(_, other), _| *other != site);
                 }
                 Deed::Count(share) => {
-                    book.count(site, share.map(|share| Role { share: Share(share), pushes_all: false }));
+                    book.count(site, share.map(|share| SiteRole { share: Share(share), pushes_all: false }));
                     shares.insert(site, share);largest_share = largest_share.max(share.unwrap_or(0));
                 }
             }

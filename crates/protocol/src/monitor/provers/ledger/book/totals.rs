@@ -5,7 +5,7 @@ use std::slice::from_ref;
 use prefetch_index::prefetch_index;
 use smallvec::{SmallVec, smallvec};
 
-use super::super::panel::Role;
+use super::super::panel::SiteRole;
 use super::super::proof::{FiringTally, KeyTally};
 use crate::message::ledger::{KeyId, Statement};
 
@@ -22,17 +22,17 @@ pub(super) struct Shift {
 
 impl Shift {
     /// A site with this role makes it.
-    pub fn made(role: Option<Role>) -> Self {
+    pub fn made(role: Option<SiteRole>) -> Self {
         Self { held: 1, ..Self::recounted(None, role) }
     }
 
-    pub fn withdrawn(role: Option<Role>) -> Self {
+    pub fn withdrawn(role: Option<SiteRole>) -> Self {
         Self { held: -1, ..Self::recounted(role, None) }
     }
 
     /// Its site gets another role.
-    pub fn recounted(old: Option<Role>, new: Option<Role>) -> Self {
-        let share = |role: Option<Role>| role.map_or(0, Role::share_for_floors).cast_signed();
+    pub fn recounted(old: Option<SiteRole>, new: Option<SiteRole>) -> Self {
+        let share = |role: Option<SiteRole>| role.map_or(0, SiteRole::share_for_floors).cast_signed();
         let counted = i32::from(new.is_some()) - i32::from(old.is_some());
         Self { held: 0, counted, share: share(new) - share(old) }
     }
