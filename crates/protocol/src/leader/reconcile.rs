@@ -11,6 +11,7 @@ use super::rules::{Keyed, Kind, Monitored, Plain, RunningRule};
 use super::stopwatch::Stopwatch;
 use crate::message::RuleIndex;
 use crate::message::renumbering::Renumbering;
+use crate::monitor::distinct::Unions;
 use crate::monitor::ledger::{LedgerProver, Lister};
 use crate::monitor::plain::PlainProver;
 use crate::monitor::{Changes, LastSums, Monitor, Names, Regrouping, Scope, Subject};
@@ -227,13 +228,14 @@ impl Reconciler<'_> {
         let waits_through = self.waits_through.get(&names.digest()).copied().filter(|_| !rule.is_incoming);
         let subject = Subject { names, limits, index, lease_ms, cadence, watched_since, waits_through };
         let sites = &self.after.scopes[scope];
+        let unions = Unions::of(&subject);
         let kind = if rule.is_keyed() {
             let prover = LedgerProver::new(&subject, schedule, session, sites, bounds);
-            let monitor = Monitor::new(now, subject, prover, sites, saved);
+            let monitor = Monitor::new(now, subject, prover, unions, sites, saved);
             Kind::Keyed(Box::new(Keyed { monitor, policy: Default::default() }))
         } else {
-            let monitor =
-                Monitor::new(now, subject, PlainProver::new(rule, index, cadence, lease_ms), sites, saved);
+            let prover = PlainProver::new(rule, index, cadence, lease_ms);
+            let monitor = Monitor::new(now, subject, prover, unions, sites, saved);
             let tuner = Tuner::new(cadence, rules.rules().iter().map(|rule| rule.range.len()).sum());
             Kind::Plain(Box::new(Plain {
                 monitor,

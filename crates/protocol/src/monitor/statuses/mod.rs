@@ -27,6 +27,7 @@ mod one_key;
 mod past;
 pub(super) mod prover;
 mod publishing;
+mod recount;
 mod review;
 mod rounds;
 mod seeds;
@@ -52,12 +53,12 @@ use self::past::Past;
 use self::prover::{Need, Source};
 pub(crate) use self::prover::{Prover, Slot};
 use self::publishing::Setting;
+pub(crate) use self::recount::Recounter;
 use self::review::Reviews;
 use self::slices::{Interrupted, StepWork};
 use self::watch::Basis;
 use crate::message::RuleIndex;
 use crate::monitor::pages::Absences;
-use crate::monitor::provers::distinct;
 use crate::monitor::scope::Scope;
 use crate::status::Verdict;
 use crate::store::{AlertState, Alerts};
@@ -190,19 +191,26 @@ pub(crate) struct Monitor<P: ?Sized> {
     owes_publishing: bool,
     interrupted: Option<Box<Interrupted>>,
     looks: usize,
-    /// It has these if its rule is a distinct one.
-    pub(in crate::monitor) unions: Option<Box<distinct::Unions>>,
+    /// It has one if its rule is a distinct one.
+    recounter: Option<Box<dyn Recounter>>,
     pub(in crate::monitor) prover: P,
 }
 
 impl<P: Prover> Monitor<P> {
     /// A monitor that goes on from the alerts' states in the store. It has no status until it has had a cut.
-    pub fn new(now: Now, subject: Subject, prover: P, scope: &Scope, saved: &Alerts) -> Self {
+    pub fn new(
+        now: Now,
+        subject: Subject,
+        prover: P,
+        recounter: Option<Box<dyn Recounter>>,
+        scope: &Scope,
+        saved: &Alerts,
+    ) -> Self {
         let keys = Keys::new(subject.limits.clone(), subject.lease_ms, subject.cadence);
         let (cover, latest, doubt, blindness, summary, validity, held_since_ms, unwatched, needs) =
             Default::default();
         let mut monitor = Self {
-            unions: distinct::Unions::of(&subject),
+            recounter,
             subject,
             keys,
             started_ms: now.steady_ms,

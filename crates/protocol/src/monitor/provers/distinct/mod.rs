@@ -7,6 +7,7 @@
 mod line;
 mod wanted;
 
+use std::any::Any;
 use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +23,7 @@ use crate::message::distinct::{HashOrder, HashReport};
 use crate::message::ledger::KeyId;
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::prover::{Finding, Round, Source};
-use crate::monitor::statuses::{Monitor, Prover, Slot, Subject};
+use crate::monitor::statuses::{Monitor, Prover, Recounter, Slot, Subject};
 use crate::{Caveat, LogId, Now, Reason, SiteId};
 
 /// A key stays listed for this many rounds after the last that needed it, since one that is near its limit may soon be again.
@@ -68,12 +69,12 @@ struct Held {
 }
 
 impl Unions {
-    pub(in crate::monitor) fn of(subject: &Subject) -> Option<Box<Self>> {
+    pub fn of(subject: &Subject) -> Option<Box<dyn Recounter>> {
         let rule = subject.names.rule();
         rule.is_distinct().then(|| {
             let (wanted, lines, backlogged, delivered, held, posted) = Default::default();
             let (interval, last_id) = (subject.cadence.interval, (0, rule.fingerprint));
-            Box::new(Self { interval, wanted, lines, last_id, backlogged, delivered, held, posted })
+            Box::new(Self { interval, wanted, lines, last_id, backlogged, delivered, held, posted }) as _
         })
     }
 
@@ -279,16 +280,6 @@ impl Unions {
     ) -> Option<HashOrder> {
         Some(self.lines.get_mut(&site)?.order(route, repeats, allowance))
     }
-
-    /// The sites that owe their hashes, and since when on the steady clock.
-    fn awaited(&self) -> impl Iterator<Item = (SiteId, u64)> {
-        self.held.iter().flat_map(move |Held { awaited: (sites, since_ms), .. }| {
-            sites.iter().map(move |site| {
-                let moved_ms = self.lines.get(site).map_or(0, HashLine::moved_ms);
-                (*site, moved_ms.clamp(*since_ms, since_ms + MAX_TRANSFER_MS))
-            })
-        })
-    }
 }
 
 fn is_present(site: SiteId, scope: &Scope) -> bool {
@@ -305,55 +296,66 @@ fn id_of((started_ms, fingerprint): (u64, u64)) -> u32 {
     started_ms.wrapping_add(fingerprint) as u32
 }
 
-impl<P: Prover + ?Sized> Monitor<P> {
-    /// The prover's next round, with the fleet's counts in the place of totals if the rule is a distinct one.
-    pub(in crate::monitor) fn round_with_values(&mut self, now: Now, scope: &Scope) -> Option<Round> {
-        let Some(unions) = &mut self.unions else { return self.prover.round(now, scope, &self.keys) };
-        if unions.held.is_none() {
-            let round = self.prover.round(now, scope, &self.keys)?;
-            unions.hold(now, round, scope, |slot| self.prover.key(slot));
-        }
-        unions.release(now, scope)
+impl Recounter for Unions {
+    fn begin<'a>(
+        &mut self,
+        now: Now,
+        round: Round,
+        scope: &Scope,
+        key: &dyn Fn(Slot) -> Option<&'a GroupKey>,
+    ) {
+        self.hold(now, round, scope, key);
     }
 
-    /// For the keys in these slots, the part of each missing site's count that adds to the others', where that is known.
-    pub(in crate::monitor) fn parts_alone(&self, slots: &[Slot]) -> BTreeMap<(SiteId, KeyId), f64> {
+    fn finish(&mut self, now: Now, scope: &Scope) -> Option<Round> {
+        self.release(now, scope)
+    }
+
+    fn holds_round(&self) -> bool {
+        self.held.is_some()
+    }
+
+    fn has_work_left(&self) -> bool {
+        self.held.as_ref().is_some_and(|held| held.awaited.0.is_empty())
+    }
+
+    fn take_round(&mut self) -> Option<Round> {
+        Some(self.held.take()?.round)
+    }
+
+    fn awaited(&self) -> Box<dyn Iterator<Item = (SiteId, u64)> + '_> {
+        Box::new(self.held.iter().flat_map(move |Held { awaited: (sites, since_ms), .. }| {
+            sites.iter().map(move |site| {
+                let moved_ms = self.lines.get(site).map_or(0, HashLine::moved_ms);
+                (*site, moved_ms.clamp(*since_ms, since_ms + MAX_TRANSFER_MS))
+            })
+        }))
+    }
+
+    fn parts_alone<'a>(
+        &self,
+        slots: &[Slot],
+        name: &dyn Fn(Slot) -> (Option<&'a GroupKey>, KeyId),
+    ) -> BTreeMap<(SiteId, KeyId), f64> {
         let (mut parts, whole) = (BTreeMap::new(), LazyCell::new(|| GroupKey::new([""])));
-        let lines = self.unions.iter().flat_map(|it| &it.lines).filter(|(_, line)| !line.alone.is_empty());
-        for (site, line) in lines {
+        for (site, line) in self.lines.iter().filter(|(_, line)| !line.alone.is_empty()) {
             let part = |slot: &Slot| {
-                let part = line.alone.get(self.prover.key(*slot).unwrap_or(&whole))?;
-                Some(((*site, self.prover.id_of(*slot)), *part))
+                let (key, id) = name(*slot);
+                Some(((*site, id), *line.alone.get(key.unwrap_or(&whole))?))
             };
             parts.extend(slots.iter().filter_map(part));
         }
         parts
     }
 
-    /// Whether the prover has given a round that the kernel has yet to get.
-    pub(in crate::monitor) fn holds_round(&self) -> bool {
-        self.unions.as_ref().is_some_and(|it| it.held.is_some())
+    fn boxed_clone(&self) -> Box<dyn Recounter> {
+        Box::new(self.clone())
     }
+}
 
-    /// Whether that round waits only for the leader.
-    pub(in crate::monitor) fn has_hashes_left(&self) -> bool {
-        self.unions.as_ref().and_then(|it| it.held.as_ref()).is_some_and(|held| held.awaited.0.is_empty())
-    }
-
-    /// Drops that round. No later one says which keys it found to have returned.
-    pub(in crate::monitor) fn drop_held_round(&mut self) {
-        if let Some(mut held) = self.unions.as_mut().and_then(|it| it.held.take()) {
-            self.keys.take_returned(&mut held.round);
-        }
-    }
-
-    /// The sites that owe sums or hashes, and since when on the steady clock.
-    pub fn awaited(&self) -> impl Iterator<Item = (SiteId, u64)> {
-        self.prover.awaited().chain(self.unions.iter().flat_map(|it| it.awaited()))
-    }
-
+impl<P: Prover + ?Sized> Monitor<P> {
     /// It has these if its rule is a distinct one.
     pub fn unions_mut(&mut self) -> Option<&mut Unions> {
-        self.unions.as_deref_mut()
+        (self.recounter_mut()? as &mut dyn Any).downcast_mut()
     }
 }

@@ -333,7 +333,7 @@ impl Keys {
         self.take_returned(round);
     }
 
-    pub(in crate::monitor) fn take_returned(&mut self, round: &mut Round) {
+    pub(super) fn take_returned(&mut self, round: &mut Round) {
         for (slot, site) in round.returned.drain(..) {
             let open = Open { settled: self.settled, given_up: None, met: self.met.0 };
             self.open.entry(slot).or_insert(open).given_up = Some(site);
