@@ -34,7 +34,6 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
 - [A key that finds room stays UNCERTAIN for longer than the guarantees allow](key-that-found-room-waits-out-its-for.md)
 - [A keyed rule has no status while its leader cannot keep up](keyed-rules-fall-behind-at-the-target.md)
-- [A key that crosses during a takeover waits for an absent site](key-that-crosses-in-a-takeover-waits-for-an-absent-site.md)
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [Under packet loss, a large fleet has more late changes than the 1% that may be](large-fleets-are-late-under-loss.md)
@@ -78,6 +77,7 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 
 ## Fixed
 
+- [A key that crosses during a takeover waits for an absent site](key-that-crosses-in-a-takeover-waits-for-an-absent-site.md)
 - [A keyed sum resolves without a dead site's part](keyed-sum-resolves-without-a-dead-sites-part.md)
 - [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
 - [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Leader;
+use super::overlaps::deciding;
 use super::rules::{Monitored, RunningRule};
 use crate::monitor::{LastSums, Monitor, Prover, Scope, may_fire_on_silence};
 use crate::store::Stored;
@@ -17,6 +18,8 @@ impl Leader {
         let restored = stored.generation().start().max(stored.lineage.current().unwrap_or_default().since);
         let rows_since = stored.lineage.rows_since();
         for (monitor, scope) in self.monitors_mut() {
+            let without = stored.lineage.judged_without.get(&monitor.names().digest());
+            without.into_iter().for_each(|sites| monitor.go_on_without(sites));
             let known = stored.lineage.watermarks.get(&monitor.names().digest()).copied();
             // The last leader may have judged those ticks by other limits.
             if let Some(tick) = known.filter(|_| monitor.rule().has_own_limits()) {
@@ -57,6 +60,23 @@ impl Leader {
         let ticks = self.waits_through(|rule| self.publisher.has_unsent_states(rule));
         if ticks != self.publisher.lineage().waits_through {
             self.publisher.edit_lineage(|lineage| lineage.waits_through = ticks);
+        }
+    }
+
+    /// See [`crate::Lineage::judged_without`].
+    pub(super) fn store_judged_without(&mut self) {
+        let stored = &self.publisher.lineage().judged_without;
+        let of_monitor = |it: &Monitored| {
+            let (monitor, digest) = (it.monitor(), it.monitor().names().digest());
+            let (old, new) =
+                (stored.get(&digest), Some(monitor.judged_without()).filter(|it| !it.sites.is_empty()));
+            let must_wait = old != new && self.publisher.has_unsent_states(&monitor.rule().name);
+            Some((digest, if must_wait { old } else { new }?.clone()))
+        };
+        let monitored = deciding(&self.running).iter().flat_map(|it| &it.monitored);
+        let all = BTreeMap::from_iter(monitored.filter_map(of_monitor));
+        if all != *stored {
+            self.publisher.edit_lineage(|lineage| lineage.judged_without = all);
         }
     }
 

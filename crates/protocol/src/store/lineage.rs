@@ -101,6 +101,8 @@ pub struct Lineage {
     /// For the same digests, the tick through which the waits that [keep up](crate::store::AlertState::keeps_up) have gone on.
     /// It is stored only after every state from before it.
     pub waits_through: BTreeMap<u64, Tick>,
+    /// For the same digests, the sites that every key has been judged without. It too is stored only after the states.
+    pub judged_without: BTreeMap<u64, std::sync::Arc<crate::store::JudgedWithout>>,
     /// The in-sync set of each site that is a pair, or has been one.
     pub pairs: std::sync::Arc<BTreeMap<SiteId, crate::pair::InSyncSet>>,
 }
@@ -154,7 +156,7 @@ impl Lineage {
     /// Forgets how far the alerts of the last generation were judged.
     pub(crate) fn begin(&mut self, generation: Generation) {
         self.generation = generation;
-        (self.skipped, self.watermarks, self.waits_through) = Default::default();
+        (self.skipped, self.watermarks, self.waits_through, self.judged_without) = Default::default();
     }
 
     /// Adds to `loss` how the fleet of a lost edition differs from the one in force.

@@ -5,6 +5,7 @@ mod alerts;
 mod edit_check;
 pub(crate) mod generation;
 mod group_map;
+mod judged_without;
 pub(crate) mod lineage;
 mod restore;
 mod run;
@@ -23,6 +24,7 @@ pub use self::alert_state::{AlertState, Recovery, Track, Verdicts, Wait};
 pub use self::alerts::Alerts;
 pub use self::edit_check::{EditCheck, OpenIncidents, Refusal};
 pub use self::group_map::GroupMap;
+pub use self::judged_without::{JudgedWithout, Lack};
 pub use self::run::{OfGroup, Row, Run};
 pub use self::state_row::{OwnState, StateRow};
 use crate::{
@@ -332,9 +334,14 @@ impl Stored {
     /// A store that forgets a claim lets the old leader go on for a moment. A copy that holds the claim never takes in what
     /// that leader stores then, and its next claim must not undo an edit.
     pub fn keep_later_edits(&mut self, other: &Self) {
-        let Lineage { generation, waits_through, pairs, .. } = Lineage::clone(&self.lineage);
-        let lineage =
-            Arc::new(Lineage { generation, waits_through, pairs, ..Lineage::clone(&other.lineage) });
+        let Lineage { generation, waits_through, judged_without, pairs, .. } = Lineage::clone(&self.lineage);
+        let lineage = Arc::new(Lineage {
+            generation,
+            waits_through,
+            judged_without,
+            pairs,
+            ..Lineage::clone(&other.lineage)
+        });
         if other.rules.version > self.rules.version {
             (self.rules, self.lineage) = (other.rules.clone(), lineage.clone());
         }

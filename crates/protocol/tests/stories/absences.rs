@@ -405,7 +405,9 @@ fn a_takeover_from_the_last_release_pages_nobody_for_an_absence() {
     stage.cut_off.insert((0, 0));
     stage.run(15_000);
     assert_eq!(told(&stage), [""; 0]);
-    stage.restore(Stored { last_sums: Default::default(), alerts: Default::default(), ..stage.back_up() });
+    let mut stored = Stored { last_sums: Default::default(), alerts: Default::default(), ..stage.back_up() };
+    std::sync::Arc::make_mut(&mut stored.lineage).judged_without.clear();
+    stage.restore(stored);
     stage.run(15_000);
     assert_eq!(told(&stage), [""; 0], "the upgrade has paged");
     stage.run_to(160.0);

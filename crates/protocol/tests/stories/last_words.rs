@@ -1,6 +1,6 @@
 //! What a leader knows of an absent site outlasts whatever else happens meanwhile.
 
-use safezone_protocol::store::Member;
+use safezone_protocol::store::{Member, Stored};
 use safezone_protocol::{Caveat, Gap, Gaps};
 
 use crate::absences::{set_totals, staged, totals};
@@ -64,6 +64,47 @@ fn a_takeover_gives_a_new_member_that_has_never_run_no_two_minutes() {
         set_totals(&mut stage, [50, 100, 100]);
         stage.run_to(60.0);
         assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+/// Every coordinator starts again, on a store that has had no room for any site's sums.
+fn take_over_without_words(stage: &mut Stage) {
+    stage.restore(Stored { last_sums: [].into(), ..stage.back_up() });
+}
+
+/// Site 0 has never been heard, or has only just been missed. The last leader has found the others calm without it.
+#[test]
+fn a_value_that_crosses_in_a_takeover_does_not_wait_for_a_site_that_was_away_already() {
+    for (config, was_heard) in totals("below = 150").iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut stage = staged(config, [100; 3]);
+        stage.cut_off.insert((0, 0));
+        if !was_heard {
+            stage.restore(Stage::with_config(1, config).back_up());
+        }
+        stage.run_to(41.5);
+        set_totals(&mut stage, [100, 60, 60]);
+        // The first of these leaders is lost before it has judged anything.
+        for ms in [100, 3_000] {
+            take_over_without_words(&mut stage);
+            stage.run(ms);
+        }
+        assert_eq!(told(&stage), ["firing"], "{was_heard} {config}");
+    }
+}
+
+/// The others were calm without site 0 only by the old limit, and the leader may be lost before it has applied the new one.
+#[test]
+fn a_site_that_was_away_already_explains_the_crossing_of_an_edited_limit_whenever_the_leader_is_lost() {
+    for (config, ms) in totals("below = 150").iter().flat_map(|it| [20, 60, 200, 2_000].map(|ms| (it, ms))) {
+        let mut stage = staged(config, [100; 3]);
+        stage.cut_off.insert((0, 0));
+        stage.run_to(50.0);
+        stage.apply_rules(&config.replace("150", "270"));
+        stage.run(ms);
+        take_over_without_words(&mut stage);
+        stage.run_to(70.0);
+        assert_eq!(told(&stage), [""; 0], "{ms} {config}");
+        assert!(ms < 200 || stage.is_unconfirmed(), "{ms} {config}");
     }
 }
 

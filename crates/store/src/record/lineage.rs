@@ -3,7 +3,7 @@
 use prost::Message;
 use safezone_protocol::{Edition, Epoch, FleetId, Generation, Lineage, Origin, Review, SiteId, Tick};
 
-use super::schema;
+use super::{judged_without, schema};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct StoredGeneration {
@@ -66,6 +66,7 @@ impl From<&Lineage> for schema::Lineage {
             skipped,
             watermarks,
             waits_through,
+            judged_without,
             pairs,
         }: &Lineage,
     ) -> Self {
@@ -88,6 +89,7 @@ impl From<&Lineage> for schema::Lineage {
             maintenance_until_tick: maintenance.end.0,
             skipped_epochs: epochs.collect(),
             recalled: Vec::new(),
+            judged_without: judged_without::to_lists(judged_without),
             pairs: pairs.iter().map(Into::into).collect(),
             watermarks: watermarks.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
             waits_through: waits_through.iter().map(|(scope, tick)| (*scope, tick.0)).collect(),
@@ -110,6 +112,7 @@ impl From<schema::Lineage> for Lineage {
             editions: stored.editions.into_iter().map(edition).collect(),
             reading_edits: stored.reading_edit_ticks.into_iter().map(Tick).collect(),
             pairs: std::sync::Arc::new(stored.pairs.into_iter().map(Into::into).collect()),
+            judged_without: judged_without::from_lists(stored.judged_without),
             known_before: Tick(stored.known_before_tick),
             lost: stored.lost.map(|lost| (SiteId(stored.lost_site), edition(lost))),
             maintenance: Tick(stored.maintenance_from_tick)..Tick(stored.maintenance_until_tick),

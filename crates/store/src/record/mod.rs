@@ -11,6 +11,7 @@ mod draft;
 mod epochs;
 mod format_1;
 mod inputs;
+mod judged_without;
 mod lineage;
 mod pairs;
 mod published;

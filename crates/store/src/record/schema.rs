@@ -118,6 +118,8 @@ pub struct Lineage {
     pub reading_edit_ticks: Vec<u64>,
     #[prost(message, repeated, tag = "100")]
     pub pairs: Vec<super::pairs::StoredSet>,
+    #[prost(message, repeated, tag = "160")]
+    pub judged_without: Vec<super::judged_without::StoredList>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -1,7 +1,7 @@
 //! Which sites a round lacks, since when, and how much of each window.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use itertools::izip;
 use safezone_rules::{Rule, Window};
@@ -11,8 +11,8 @@ use crate::monitor::parts::LastWord;
 use crate::monitor::parts::evidence::fires_on_silence;
 use crate::monitor::parts::rows::{KeyId, Rows};
 use crate::monitor::scope::Scope;
-use crate::timing::PROMISE_MS;
-use crate::{Caveat, Gap, GapKind, Gaps, Part, Reason, SiteId, TICK_MS, Tick};
+use crate::store::{JudgedWithout, Lack};
+use crate::{Caveat, Gap, GapKind, Gaps, Part, Reason, SiteId, Tick};
 
 /// The machine runs twice on each finding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +26,7 @@ pub(in crate::monitor) enum Run {
 }
 
 /// One site's absence, from when its sums were last complete until they are again.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(in crate::monitor) struct Absence {
     /// When it last became unseen.
     pub since: Tick,
@@ -36,12 +36,11 @@ pub(in crate::monitor) struct Absence {
     pub seen_through: Tick,
     /// Numbers the absences in the order in which they began, from 1. It is 0 if an earlier leader has met this one.
     pub serial: u64,
-    /// Whether its last word is from before an edit of the value or the limit, and whether a round had lacked it by then.
+    /// Whether its last word is from before an edit of the value or the limit, and whether an earlier monitor has met it.
     pub is_of_another_rule: bool,
-    pub was_met_under_another_rule: bool,
-    /// Whether the last round had none of its sums, and whether it was unseen there.
-    was_missing: bool,
-    was_unseen: bool,
+    pub was_met: bool,
+    /// At the last round.
+    lack: Lack,
     /// Rule 8. It lasts even if the maintenance ends.
     is_dropped: bool,
 }
@@ -53,10 +52,8 @@ pub(in crate::monitor) struct Absences {
     by_site: BTreeMap<SiteId, Absence>,
     /// That of the last absence to begin.
     pub serial: u64,
-    /// An earlier leader has judged every alert through this tick, and stored its verdicts.
-    judged_through: Tick,
-    /// Whether the store had no last sums for this monitor. A leader that stored none has stored no verdicts either.
-    pub lacks_verdicts: bool,
+    /// By this monitor, or by those before it.
+    pub judged_without: Arc<JudgedWithout>,
 }
 
 /// A site that is missing from a round, or whose sums have gaps there.
@@ -202,23 +199,36 @@ fn is_of_youth(gap: &Gap) -> bool {
 }
 
 impl Absences {
-    /// An earlier leader has judged every alert through this tick.
-    pub fn go_on_from(&mut self, tick: Tick) {
-        self.judged_through = if self.lacks_verdicts { Tick(0) } else { tick };
-    }
-
     /// Goes on from the same groups' monitor from before an edit. After a new value or limit, rule 3 is decided again.
-    pub fn succeed(&mut self, old: &Self, has_same_sums: bool, opens_alike: bool) {
+    pub fn succeed(&mut self, old: &Self, rule: &Rule, has_same_sums: bool, opens_alike: bool) {
         if has_same_sums {
             self.words.succeed(&old.words);
         }
-        self.by_site.clone_from(&old.by_site);
-        self.serial = 1;
-        self.judged_through = if opens_alike { old.judged_through } else { Tick(0) };
-        for absence in self.by_site.values_mut() {
-            absence.serial = u64::from(!opens_alike);
-            absence.was_met_under_another_rule = true;
-            absence.is_of_another_rule |= !opens_alike;
+        self.judged_without = old.judged_without.under(rule);
+        self.by_site = old.by_site.iter().map(|(site, it)| (*site, self.begin(rule, *site, *it))).collect();
+        self.by_site.values_mut().for_each(|absence| absence.is_of_another_rule |= !opens_alike);
+    }
+
+    /// Numbers an absence that is new to this monitor.
+    fn begin(&mut self, rule: &Rule, site: SiteId, mut absence: Absence) -> Absence {
+        let is_alike = self.judged_without.is_of(rule);
+        absence.was_met = self.judged_without.has(site, absence.lack);
+        absence.is_of_another_rule |= absence.was_met && !is_alike;
+        self.serial += 1;
+        Absence { serial: if absence.was_met && is_alike { 0 } else { self.serial }, ..absence }
+    }
+
+    /// Every key has been judged without the absences up to this `serial`.
+    pub fn note_met(&mut self, rule: &Rule, serial: u64) {
+        let met =
+            self.by_site.iter().filter(|(_, it)| it.serial <= serial).map(|(site, it)| (*site, it.lack));
+        let is_alike = self.judged_without.is_of(rule);
+        // A new leader may still be expecting the sites that the last went without.
+        let earlier = self.judged_without.sites.iter().filter(|_| is_alike).map(|(site, it)| (*site, *it));
+        let all =
+            JudgedWithout { fingerprint: rule.wait_fingerprints[0], sites: earlier.chain(met).collect() };
+        if serial > 0 && all != *self.judged_without {
+            self.judged_without = Arc::new(all);
         }
     }
 
@@ -252,40 +262,29 @@ impl Absences {
                 left.max(stored.filter(|_| is_missing)).or(stored).or(noticed).or_else(began).unwrap_or(tick);
             let heard = departure.filter(|_| is_missing).map(|it| it.heard.min(it.missed));
             let seen_through = heard.max(word.map(|(word, _)| word.tick)).or_else(began).unwrap_or_default();
-            let is_unseen = is_missing || growing.is_some();
-            let old = self.by_site.get(&site).copied();
-            let has_left =
-                old.is_none_or(|old| (is_missing && !old.was_missing) || (is_unseen && !old.was_unseen));
-            let mut absence = old.filter(|_| !has_left).unwrap_or_else(|| {
-                let is_met = old.is_none() && since + PROMISE_MS / TICK_MS < self.judged_through;
-                self.serial += 1;
-                let left = since;
-                let (since, seen_through, is_dropped) = (old.filter(|old| old.was_unseen))
-                    .map_or((since, seen_through, false), |old| {
-                        (old.since, old.seen_through, old.is_dropped)
-                    });
-                Absence {
-                    since,
-                    left,
-                    seen_through,
-                    serial: if is_met { 0 } else { self.serial },
-                    was_met_under_another_rule: false,
-                    is_of_another_rule: false,
-                    was_missing: is_missing,
-                    was_unseen: is_unseen,
-                    is_dropped,
+            let lack = if is_missing { Lack::All } else { growing.map_or(Lack::Hole, |_| Lack::GrowingHole) };
+            let mut absence = match self.by_site.get(&site).copied() {
+                Some(old) if lack <= old.lack => Absence { lack, ..old },
+                old => {
+                    let new = Absence { since, left: since, seen_through, lack, ..Absence::default() };
+                    let Absence { since, seen_through, is_dropped, .. } =
+                        old.filter(|old| old.lack > Lack::Hole).unwrap_or(new);
+                    self.begin(rule, site, Absence { since, seen_through, is_dropped, ..new })
                 }
-            });
-            (absence.was_missing, absence.was_unseen) = (is_missing, is_unseen);
+            };
             // Rule 8.
             let is_given_up = departure.is_none() && scope.excluded.binary_search(&site).is_ok();
             let has_run_out = tick >= absence.since + rule.unseen_for_ticks();
-            absence.is_dropped |= is_unseen && scope.is_on_maintenance(site) && (is_given_up || has_run_out);
+            absence.is_dropped |=
+                lack > Lack::Hole && scope.is_on_maintenance(site) && (is_given_up || has_run_out);
             self.by_site.insert(site, absence);
         }
         let Some(has_sums) = has_sums else { return };
         let is_member = |site: SiteId| scope.members.binary_search(&site).is_ok();
         self.by_site.retain(|site, _| is_member(*site) && lacks(*site));
+        if !self.judged_without.sites.keys().all(|site| self.by_site.contains_key(site)) {
+            Arc::make_mut(&mut self.judged_without).sites.retain(|site, _| self.by_site.contains_key(site));
+        }
         // A site that is back may leave again before it has sent any sums.
         self.words.retain(rule, tick, |site, word| {
             is_member(site) && (lacks(site) || tick <= word.tick || !has_sums(site))

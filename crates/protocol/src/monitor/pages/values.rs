@@ -464,8 +464,7 @@ impl<'a> Values<'a> {
     /// The sites that have just left, if this finding is the first that is back. It may only be the recovery that has asked
     /// for them, so they are cleared if the value is back with their last sums, and was not back without those.
     pub fn new_takers(&self, track: &Track, lease: u64) -> Vec<SiteId> {
-        let is_new =
-            |it: &&Absent<'_>| it.is_missing && it.serial > self.met && !it.was_met_under_another_rule;
+        let is_new = |it: &&Absent<'_>| it.is_missing && it.serial > self.met && !it.was_met;
         let left = Vec::from_iter(self.absent().filter(is_new));
         let are_cleared = || {
             let former = self.lacks.former_words.values().filter_map(|word| word.sums.get(self.key));

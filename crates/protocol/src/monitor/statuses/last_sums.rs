@@ -296,7 +296,6 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Goes on from what was known of its sums before it started. `log_of` gives the log that a site last had.
     pub fn recall_last_sums(&mut self, now: Now, all: &LastSums, log_of: impl Fn(SiteId) -> LogId) {
         let (rule, (entries, lengths)) = (self.rule().clone(), self.entries_in(all).unwrap_or_default());
-        self.absences.lacks_verdicts = entries.is_empty();
         let recall = |word: &Word, details, tick| {
             let last = word.recall(details, tick, log_of(word.site));
             if let Some(lengths) = lengths { last.stretched_from(lengths, &rule) } else { last }

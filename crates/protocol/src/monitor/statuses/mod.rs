@@ -288,7 +288,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
             }
         }
         let opens_alike = old.rule().wait_fingerprints[0] == self.rule().wait_fingerprints[0];
-        self.absences.succeed(&old.absences, self.rule().can_use_sums_of(old.rule()), opens_alike);
+        let rule = self.subject.names.rule();
+        self.absences.succeed(&old.absences, rule, rule.can_use_sums_of(old.rule()), opens_alike);
         self.past.clone_from(&old.past);
         // Under a shorter lease, the usual time between two rounds must not count as a gap.
         if let Past::Judged(tick) = &mut self.past {

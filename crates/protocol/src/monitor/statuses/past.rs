@@ -1,10 +1,13 @@
 //! How far one monitor's alerts have been judged. Later ticks are unknown, and an alert that is across after them is too.
 
+use std::sync::Arc;
+
 use safezone_rules::Rule;
 
 use super::alert::Alert;
 use super::{Monitor, Prover};
 use crate::monitor::scope::Scope;
+use crate::store::JudgedWithout;
 use crate::{Cut, Reason, SiteId, TICK_MS, Tick};
 
 const UNTIL_CONFIRMED: Tick = Tick(u64::MAX);
@@ -121,7 +124,16 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Earlier leaders have judged its alerts through this tick.
     pub fn go_on_from(&mut self, watermark: Tick) {
         self.past = Past::Judged(watermark);
-        self.absences.go_on_from(watermark);
+    }
+
+    /// They have judged all of its keys without these sites.
+    pub fn go_on_without(&mut self, sites: &Arc<JudgedWithout>) {
+        self.absences.judged_without = sites.under(self.subject.names.rule());
+    }
+
+    /// The same, for the next leader.
+    pub fn judged_without(&self) -> &Arc<JudgedWithout> {
+        &self.absences.judged_without
     }
 
     /// The store has lost what became of its alerts until this tick. None is SAFE until it has been back for `keep_firing_for`.

@@ -128,6 +128,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.held_since_ms = self.held_since_ms.or(Some(now.steady_ms)).filter(|_| is_held);
         self.subject.waits_through =
             self.keys.waits_through().map(|it| it.max(self.subject.waits_through.unwrap_or_default()));
+        self.absences.note_met(self.subject.names.rule(), self.keys.all_met());
         self.summarize(scope);
         true
     }

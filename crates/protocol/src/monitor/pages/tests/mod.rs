@@ -184,7 +184,7 @@ impl Search {
         if let Some(has_words) = event.takeover {
             let old = std::mem::take(&mut next.absences);
             has_words.then(|| next.absences.words.succeed(&old.words));
-            next.absences.go_on_from(node.tick);
+            next.absences.judged_without = old.judged_without;
             next.watch = self.watch(node.stored.clone());
         }
         self.judge(&mut next);
@@ -245,6 +245,9 @@ impl Search {
         let lacks = node.absences.lacks((&self.rule, &scope, tick), &scope.present, &gaps, &part_of);
         let sums = KeySums { key: 0, sums: add((0..SITES).map(own)).to_vec(), is_known: true };
         node.watch.take_sums(&self.rule, &basis, &lacks, (sums, 0..lacks.serial), None);
+        if !scope.present.is_empty() {
+            node.absences.note_met(&self.rule, node.absences.serial);
+        }
         if let Some(state) = node.watch.alert.take_state(false, None, None) {
             node.stored = state;
         }

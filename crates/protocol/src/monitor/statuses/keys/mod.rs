@@ -423,6 +423,15 @@ impl Keys {
         self.open.values().filter(|open| open.given_up.is_none()).map(|open| open.settled).min()
     }
 
+    /// The last absence that every key which is watched has been judged without. See [`Self::met`].
+    pub(super) fn all_met(&self) -> u64 {
+        self.open
+            .values()
+            .filter(|open| open.given_up.is_none())
+            .map(|open| open.met)
+            .fold(self.met.1, u64::min)
+    }
+
     /// Whether every key has been proved or cut at `tick` or since, unless it is given up.
     pub(super) fn are_settled_at(&self, tick: Tick) -> bool {
         self.due_at(self.tick).all(|open| open.given_up.is_some() || open.settled >= tick)
