@@ -4,15 +4,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
-use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use rustls::{CertificateError, ClientConfig, RootCertStore};
 
 use super::files;
-use super::tls::{client_builder, refusing};
+use super::tls::refusing;
+use super::verifier::{CertificateCheck, checking};
 
 /// Trusts a server that one of the given certificates has signed for, or that shows one of them as its own.
 ///
@@ -38,11 +38,7 @@ impl Authorities {
     }
 
     fn into_config(self) -> ClientConfig {
-        let builder = client_builder().dangerous().with_custom_certificate_verifier(Arc::new(self));
-        let mut config = builder.with_no_client_auth();
-        // A resumed session skips the check of the certificate.
-        config.resumption = Resumption::disabled();
-        config
+        checking(Arc::new(self), |builder| builder.with_no_client_auth())
     }
 }
 
@@ -81,43 +77,20 @@ fn check_alone(own: &CertificateDer<'_>, name: &ServerName<'_>, now: UnixTime) -
     }
 }
 
-impl ServerCertVerifier for Authorities {
-    fn verify_server_cert(
+impl CertificateCheck for Authorities {
+    fn check(
         &self,
         own: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
         name: &ServerName<'_>,
-        ocsp: &[u8],
         now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        match self.signed.verify_server_cert(own, intermediates, name, ocsp, now) {
+    ) -> Result<(), rustls::Error> {
+        match self.signed.check(own, intermediates, name, now) {
             Err(why) if why != CertificateError::Revoked.into() && self.given.contains(own) => {
-                check_alone(own, name, now).map(|()| ServerCertVerified::assertion())
+                check_alone(own, name, now)
             }
             verdict => verdict,
         }
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        own: &CertificateDer<'_>,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.signed.verify_tls12_signature(message, own, signed)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        own: &CertificateDer<'_>,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.signed.verify_tls13_signature(message, own, signed)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.signed.supported_verify_schemes()
     }
 }
 
@@ -142,7 +115,7 @@ mod tests {
     fn is_trusted(given: &CertificateDer<'static>, shown: &CertificateDer<'_>, name: &str) -> bool {
         let authorities = Authorities::new(vec![given.clone()], RootCertStore::empty(), Vec::new()).unwrap();
         let name = ServerName::try_from(name).unwrap();
-        authorities.verify_server_cert(shown, &[], &name, &[], UnixTime::now()).is_ok()
+        authorities.check(shown, &[], &name, UnixTime::now()).is_ok()
     }
 
     #[test]

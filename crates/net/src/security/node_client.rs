@@ -4,14 +4,14 @@ use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use reqwest::{Client, ClientBuilder, Method, RequestBuilder};
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{ResolvesClientCert, Resumption};
+use rustls::SignatureScheme;
+use rustls::client::ResolvesClientCert;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
-use rustls::{DigitallySignedStruct, SignatureScheme};
 
 use super::Credentials;
-use super::tls::{Following, client_builder, provider};
+use super::tls::Following;
+use super::verifier::{CertificateCheck, checking};
 
 /// Whom a client calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,10 +59,7 @@ impl NodeClient {
 fn build(trust: Option<&Arc<Trust>>, settings: Settings) -> reqwest::Result<Client> {
     let builder = settings(crate::outgoing::builder());
     let Some(trust) = trust else { return builder.build() };
-    let tls = client_builder().dangerous().with_custom_certificate_verifier(trust.clone());
-    let mut tls = tls.with_client_cert_resolver(trust.clone());
-    // A resumed session skips the check of the certificate.
-    tls.resumption = Resumption::disabled();
+    let mut tls = checking(trust.clone(), |builder| builder.with_client_cert_resolver(trust.clone()));
     if trust.callee == Callee::Etcd {
         tls.alpn_protocols = vec![b"h2".to_vec()];
     }
@@ -80,7 +77,7 @@ struct Trust {
 }
 
 impl Trust {
-    fn verifier(&self) -> Result<Arc<dyn ServerCertVerifier>, rustls::Error> {
+    fn verifier(&self) -> Result<Arc<dyn CertificateCheck>, rustls::Error> {
         let credentials = self.following.borrow();
         match (self.callee, &credentials.etcd) {
             (Callee::Peers, _) => Ok(credentials.server_verifier.clone()),
@@ -89,9 +86,9 @@ impl Trust {
         }
     }
 
-    fn check(&self, (chain, name): &Shown) -> Result<ServerCertVerified, rustls::Error> {
+    fn verify(&self, (chain, name): &Shown) -> Result<(), rustls::Error> {
         let now = self.following.borrow().clock.now();
-        self.verifier()?.verify_server_cert(&chain[0], &chain[1..], name, &[], now)
+        self.verifier()?.check(&chain[0], &chain[1..], name, now)
     }
 
     /// Whether a reload since the last call refuses a certificate that was accepted. All are then forgotten.
@@ -99,7 +96,7 @@ impl Trust {
         let (checked, accepted) = &mut *lock(&self.accepted);
         let before = std::mem::replace(checked, self.following.borrow().clone());
         let is_refused =
-            !Arc::ptr_eq(&before, checked) && accepted.iter().any(|shown| self.check(shown).is_err());
+            !Arc::ptr_eq(&before, checked) && accepted.iter().any(|shown| self.verify(shown).is_err());
         if is_refused {
             accepted.clear();
         }
@@ -113,45 +110,22 @@ impl fmt::Debug for Trust {
     }
 }
 
-impl ServerCertVerifier for Trust {
-    fn verify_server_cert(
+impl CertificateCheck for Trust {
+    fn check(
         &self,
         own: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
         name: &ServerName<'_>,
-        _ocsp: &[u8],
         _now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
+    ) -> Result<(), rustls::Error> {
         let chain = [own].into_iter().chain(intermediates).map(|it| it.clone().into_owned());
         let shown: Shown = (chain.collect(), name.to_owned());
         let (_, accepted) = &mut *lock(&self.accepted);
-        let verified = self.check(&shown)?;
+        self.verify(&shown)?;
         if !accepted.iter().any(|known| known.0[0] == shown.0[0]) {
             accepted.push(shown);
         }
-        Ok(verified)
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        own: &CertificateDer<'_>,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.verifier()?.verify_tls12_signature(message, own, signed)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        own: &CertificateDer<'_>,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.verifier()?.verify_tls13_signature(message, own, signed)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        provider().signature_verification_algorithms.supported_schemes()
+        Ok(())
     }
 }
 

@@ -3,15 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
-use rustls::client::Resumption;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::sign::SingleCertAndKey;
-use rustls::{DigitallySignedStruct, SignatureScheme};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use super::tls::{Certified, Secured, client_builder, has_identity};
+use super::tls::{Certified, Secured, has_identity};
+use super::verifier::{CertificateCheck, checking};
 use super::{Credentials, Security};
 use crate::link::Role;
 
@@ -19,13 +17,9 @@ impl Security {
     pub(crate) async fn connect_partner(&self, tcp: TcpStream, site: &str) -> io::Result<Secured> {
         let Some(mut following) = self.credentials.clone() else { return Ok((Box::new(tcp), None)) };
         let own = following.borrow_and_update().clone();
-        let verifier = Arc::new(SameSite { credentials: own.clone(), site: site.into() });
-        let mut config = client_builder()
-            .dangerous()
-            .with_custom_certificate_verifier(verifier)
-            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own.own.clone())));
-        // A resumed session skips the check of the certificate.
-        config.resumption = Resumption::disabled();
+        let same_site = Arc::new(SameSite { credentials: own.clone(), site: site.into() });
+        let shown = Arc::new(SingleCertAndKey::from(own.own.clone()));
+        let config = checking(same_site, |builder| builder.with_client_cert_resolver(shown));
         let name = ServerName::from(tcp.peer_addr()?.ip());
         let tls = TlsConnector::from(Arc::new(config)).connect(name, tcp).await?;
         let certified = Certified::new(tls.get_ref().1, own.expires_unix_s, following);
@@ -46,41 +40,18 @@ impl std::fmt::Debug for SameSite {
     }
 }
 
-impl ServerCertVerifier for SameSite {
-    fn verify_server_cert(
+impl CertificateCheck for SameSite {
+    fn check(
         &self,
         own: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
         _name: &ServerName<'_>,
-        _ocsp: &[u8],
         _now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
+    ) -> Result<(), rustls::Error> {
         self.credentials.verifier.verify_client_cert(own, intermediates, self.credentials.clock.now())?;
         let is_ours = has_identity(own, Role::Site, &self.site);
         let stranger =
             || rustls::Error::General(format!("its certificate is not that of the site {:?}", self.site));
-        is_ours.then(ServerCertVerified::assertion).ok_or_else(stranger)
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        own: &CertificateDer<'_>,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.credentials.verifier.verify_tls12_signature(message, own, signed)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        own: &CertificateDer<'_>,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.credentials.verifier.verify_tls13_signature(message, own, signed)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.credentials.verifier.supported_verify_schemes()
+        is_ours.then_some(()).ok_or_else(stranger)
     }
 }

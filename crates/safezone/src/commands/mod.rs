@@ -3,6 +3,7 @@
 mod audit;
 mod backtest;
 mod certs;
+mod common;
 mod completions;
 mod consent;
 mod coordinator;

@@ -7,8 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Context;
 use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::{FleetChange, InputState, Leave, Rule, Rules, Site, Sites, State};
-use safezone_net::ClientArgs;
 
+use super::common::Common;
 use super::consent::Consent;
 use crate::print::{self, or_dash};
 
@@ -103,15 +103,6 @@ struct Named {
     names: Vec<String>,
     #[command(flatten)]
     common: Common,
-}
-
-#[derive(clap::Args)]
-struct Common {
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    client: ClientArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

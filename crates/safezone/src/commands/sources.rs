@@ -4,8 +4,8 @@ use std::io::Write;
 
 use safezone_coordinator::client::Client;
 use safezone_coordinator::json::{Retirement, Source, SourceState};
-use safezone_net::ClientArgs;
 
+use super::common::Common;
 use crate::print;
 
 /// List and retire the tails, scrapes and other named shippers that feed the sites
@@ -35,15 +35,6 @@ enum Action {
         #[command(flatten)]
         common: Common,
     },
-}
-
-#[derive(clap::Args)]
-struct Common {
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    client: ClientArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

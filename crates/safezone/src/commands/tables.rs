@@ -9,6 +9,7 @@ use safezone_coordinator::json::{TableEdit, TableList};
 use safezone_net::ClientArgs;
 use safezone_rules::namespace::check_name;
 
+use super::common::Common;
 use crate::print;
 
 /// Work with tables, which give each key its own limit and owner
@@ -54,15 +55,6 @@ enum Action {
         #[command(flatten)]
         common: Common,
     },
-}
-
-#[derive(clap::Args)]
-struct Common {
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    client: ClientArgs,
 }
 
 fn table_name(name: &str) -> Result<String, String> {

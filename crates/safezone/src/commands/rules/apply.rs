@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::{Applied, Switch};
-use safezone_net::ClientArgs;
-use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name};
 
+use crate::commands::common::Common;
 use crate::commands::consent::Consent;
 use crate::print;
 
@@ -27,19 +26,15 @@ pub struct Args {
     dry_run: bool,
     #[command(flatten)]
     consent: Consent,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
     #[command(flatten)]
-    client: ClientArgs,
+    common: Common,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let namespace = args.namespace.as_deref();
-    namespace.iter().try_for_each(|name| check_name("namespace", name)).map_err(anyhow::Error::msg)?;
-    let rules = super::read_for(&args.file, namespace.unwrap_or(DEFAULT_NAMESPACE))?;
+    let rules = super::read_for(&args.file, namespace)?;
     let applied = crate::runtime::block_on(async {
-        let client = Client::new(&args.client)?.ending_incidents(args.consent.end_incidents);
+        let client = Client::new(&args.common.client)?.ending_incidents(args.consent.end_incidents);
         // The difference is fetched first: a call that is repeated after a failover may find none left.
         let mut applied = client.apply_to(namespace, rules.source(), None).await?;
         if !args.dry_run {
@@ -54,7 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Ok(applied)
     })?;
-    if args.json { print::json(&applied) } else { show(&applied, args.dry_run) }
+    if args.common.json { print::json(&applied) } else { show(&applied, args.dry_run) }
 }
 
 fn show(applied: &Applied, dry_run: bool) -> anyhow::Result<()> {

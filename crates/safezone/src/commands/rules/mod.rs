@@ -12,7 +12,7 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
 use safezone_rules::RuleSet;
-use safezone_rules::namespace::{DEFAULT_NAMESPACE, join_files};
+use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, join_files};
 
 /// Work with rule files
 #[derive(clap::Args)]
@@ -42,11 +42,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Reads a rule file, or a folder of them. The error shows each mistake at its place.
 fn read(file: &Path) -> anyhow::Result<RuleSet> {
-    read_for(file, DEFAULT_NAMESPACE)
+    read_for(file, None)
 }
 
 /// The same for a namespace.
-fn read_for(file: &Path, namespace: &str) -> anyhow::Result<RuleSet> {
+fn read_for(file: &Path, namespace: Option<&str>) -> anyhow::Result<RuleSet> {
+    let namespace = namespace.unwrap_or(DEFAULT_NAMESPACE);
+    check_name("namespace", namespace).map_err(anyhow::Error::msg)?;
     let name = file.display().to_string();
     let source = if file.is_dir() { read_folder(file, namespace)? } else { crate::files::read(file)? };
     RuleSet::parse_new(&source).map_err(|mistakes| {

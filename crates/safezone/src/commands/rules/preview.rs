@@ -6,12 +6,11 @@ use std::path::PathBuf;
 use safezone_backtest::estimate::{Estimate, Load};
 use safezone_coordinator::client::Client;
 use safezone_coordinator::json::{Cost, PreviewedRule, WorstRow};
-use safezone_net::ClientArgs;
-use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name};
 use safezone_rules::{Rule, RuleSet};
 use serde_json::json;
 
 use super::check::{size, traffic};
+use crate::commands::common::Common;
 use crate::commands::query::{cells, number, warnings};
 use crate::print;
 
@@ -23,25 +22,22 @@ pub struct Args {
     /// The namespace that it is for [default: default]
     #[arg(long, value_name = "NAME")]
     namespace: Option<String>,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
     #[command(flatten)]
-    client: ClientArgs,
+    common: Common,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let namespace = args.namespace.as_deref();
-    namespace.iter().try_for_each(|name| check_name("namespace", name)).map_err(anyhow::Error::msg)?;
-    let rules = super::read_for(&args.file, namespace.unwrap_or(DEFAULT_NAMESPACE))?;
-    let asking = async { anyhow::Ok(Client::new(&args.client)?.preview(namespace, rules.source()).await?) };
+    let rules = super::read_for(&args.file, namespace)?;
+    let asking =
+        async { anyhow::Ok(Client::new(&args.common.client)?.preview(namespace, rules.source()).await?) };
     let preview = crate::runtime::block_on(asking)?;
     let found = preview
         .rules
         .iter()
         .zip(rules.rules())
         .map(|(found, rule)| (found, estimate(&rules, rule, &found.cost)));
-    if args.json {
+    if args.common.json {
         let with_estimate = |(found, estimate): (&PreviewedRule, Estimate)| {
             let mut entry = json!(found);
             entry["cost"]["estimate"] = json!(estimate);
