@@ -126,6 +126,7 @@ Older entries use the names that the code had then:
 | [the black-box checks' chance failures](black-box-judges-that-failed-by-chance.md), [tests changed after a1867fe9](review-of-tests-changed-after-a1867fe9.md) | 87 runs traced, a second reading, and a stricter checker of keys |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, the upgrade, and what CI tests of them |
+| [the layout of the protocol](layout-of-the-protocol.md) | Provers, statuses and pages with no circle between them, what is left, and two installs from outside the checkout |
 | [a review of the black-box judges](review-of-the-black-box-judges.md) | Nine changes, and why each is sound |
 | [what earlier releases changed](changes-of-earlier-releases.md) | The lists that the changelog no longer holds |
 | [a shorter manual](shorter-manual.md) | From 83,000 words to 45,000: what was cut, what moved where, and what was checked |
