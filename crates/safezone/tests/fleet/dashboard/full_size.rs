@@ -166,7 +166,13 @@ async fn a_partial_finding_is_red_and_first_and_the_rest_look_calm(cluster: &Clu
     browser.sees("h1", "1 rule firing on incomplete data, 2 pending").await;
     browser.sees("a.rule", "1,000 groups\nfiring").await;
     browser.sees("a.rule:last-child", "NOT FIRING").await;
-    assert!(browser.is_red("a.rule .badge").await && !browser.is_red("a.rule:last-child .badge").await);
+    let only_the_first_is_red = async || {
+        (browser.is_red("a.rule .badge").await && !browser.is_red("a.rule:last-child .badge").await)
+            .then_some(())
+    };
+    wait_until("the first rule is red and the last is not", Duration::from_secs(10), only_the_first_is_red)
+        .await
+        .unwrap();
     browser.sees(".notice", "site-2 is missing").await;
     assert_eq!(browser.text("body").await.matches("site-2").count(), 1);
 
