@@ -21,7 +21,7 @@ const ADVICE = {
   no_table: "Compare the rule's table with safezone tables list, and apply the table if it is missing.",
   maintenance: "This clears when one of its sites is back.",
   no_keys: "Compare a line of that site's log with the fields that the rule reads.",
-  unknown_past: "Treat it as an incident. It fires once its for is over, and this clears if it recovers.",
+  unknown_past: "If its value is across, treat it as an incident: it fires once its for is over. Otherwise this clears after keep_firing_for.",
   late_records: "Look at the backlog of that site's shipper, and at the clock that stamps its records.",
   source_down: "safezone sources list names the sources that lag, and their own logs say why. Retire one that is gone for good with safezone sources retire.",
   input_blocked: "The site's /readyz and its log say why. This clears when it takes a batch again.",

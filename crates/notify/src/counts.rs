@@ -63,6 +63,7 @@ impl fmt::Display for Counts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.failures.zip(self.failures_are.as_ref()) {
             Some((failures, test)) => write!(f, "{failures} of {} records {test}", self.records),
+            None if self.records == 1 => f.write_str("1 record"),
             None => write!(f, "{} records", self.records),
         }
     }

@@ -286,7 +286,7 @@ pub fn explain(reason: &Reason, missing: &[SiteId], fleet: &Fleet) -> String {
             )
         }
         Reason::UnknownPast => {
-            "a value is across its limit, and may have been for all of `for` while no leader kept a record"
+            "it may have fired while no leader kept a record, as after a restore or a long stop, and may not be over yet"
                 .into()
         }
         Reason::KeyTooLong => {

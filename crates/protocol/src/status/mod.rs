@@ -214,7 +214,7 @@ pub enum Reason {
     KeyTooLong,
     /// This site has followed an edit of the rules or the fleet that the store has lost. Others may have too.
     StoreBehind(SiteId),
-    /// The value is across, and the store cannot say for how long it has been: it is from before a long time with no
+    /// The alert may have fired and not yet recovered, and the store cannot say: it is from before a long time with no
     /// leader, or has gone backward.
     UnknownPast,
     /// The table that it takes its limits from does not exist, and it has no default.

@@ -163,7 +163,7 @@ pub struct GroupCounts {
     pub partial: usize,
     /// Those that are waiting out `for`.
     pub pending: usize,
-    /// Those that are not across on the data at hand, and whose page stays open until they are SAFE.
+    /// Those that are not across on the data at hand, and whose page is still open.
     #[serde(default)]
     pub unresolved: usize,
     /// Those that are UNCERTAIN because they are out of their formula's domain, as with errors and no successes.

@@ -212,13 +212,17 @@ pub fn remarks(status: &RuleStatus, now_unix_ms: u64) -> Option<String> {
     let partial = status.partial.map(|partial| {
         let side = if partial.across { "FIRING" } else { "not firing" };
         match partial.value {
-            Some(value) => format!("{side} on the incomplete data, at {value:.4}"),
+            Some(value) => format!("{side} on the incomplete data, which had {value:.4} at first"),
             None => format!("{side} on the incomplete data"),
         }
     });
     let excluded = &status.excluded_sites;
     let excluded = (!excluded.is_empty()).then(|| format!("away for maintenance: {}", excluded.join(", ")));
-    let unresolved = status.unresolved.then(|| "its page stays open until it is SAFE".to_owned());
+    let unresolved =
+        status.unresolved.then(|| match status.incident.as_ref().map(|it| &it.waiting_for[..]) {
+            None | Some([]) => "its page is still open".to_owned(),
+            Some(sites) => format!("its page is open, and waits for {}", sites.join(", ")),
+        });
     Some(join([unresolved, pending, status.reason.clone(), partial, excluded]))
         .filter(|remarks| !remarks.is_empty())
 }
