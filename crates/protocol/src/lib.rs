@@ -38,7 +38,7 @@ pub use monitor::may_fire_on_silence;
 pub use outputs::event::{Cause, CutTimes, Departure, Event};
 pub use status::blame;
 pub use status::incident::{Incident, Phase, Storm};
-pub use status::progress::{Glance, Progress, Wait, Work};
+pub use status::progress::{Glance, LateSite, LateStream, Progress, Wait, Work};
 pub use status::scope_status::{Crowding, ScopeStatus};
 pub use status::view::{
     GroupCursor, GroupView, Handover, KeyLease, Mode, Point, RuleView, SiteView, Unwatched, View,

@@ -1,9 +1,10 @@
 //! Keyed rules' statuses outlast a takeover. docs/internals/safety.md gives the argument.
 //!
 //! A leader says in its view until when each rule's statuses are right whatever it has yet to read, and in which
-//! circumstances. The next one can serve them until then, for as long as it finds the same circumstances by itself. It does
-//! so whenever it has none of its own, which may be again after its first round.
+//! circumstances. The next one can serve them until then, whenever it finds the same circumstances by itself and has no
+//! statuses of its own. That may be again after its first round, or after a site has been missing for a moment.
 
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Leader;
@@ -25,10 +26,13 @@ struct Inherited {
     view: RuleView,
     /// When it ends, on the steady clock.
     until_ms: u64,
-    /// Whether the store holds a later SAFE or FIRING. Sites may have returned for that one, and left again.
+    /// Whether the store may hold a later SAFE or FIRING. Sites may have returned for that one, and left again.
     has_later_certainty: bool,
     /// Whether this leader has heard every site, and finds the same circumstances.
     is_confirmed: bool,
+    /// Each scope's [sites](Leader::leaseholders) as they were when it first did. From then on this leader sees for itself
+    /// what becomes of them, and it is enough that the doubts are the same.
+    sites: Option<Vec<Option<u64>>>,
 }
 
 impl Handovers {
@@ -63,6 +67,7 @@ impl Leader {
                     until_ms: now.steady_ms + handover.until_unix_ms.checked_sub(unix_ms)?,
                     has_later_certainty: changes.last_certain(&last.name) > handover.epoch,
                     is_confirmed: false,
+                    sites: None,
                 })
             });
         }
@@ -98,9 +103,12 @@ impl Leader {
         for running in self.running.iter_mut().filter(|it| is_keyed(it)) {
             let monitors =
                 || running.monitored.iter().filter_map(|it| Some((&it.keyed()?.monitor, it.scope)));
-            let each = monitors()
-                .map(|(monitor, scope)| sites[scope].zip(monitor.circumstances(now, &self.scopes[scope])));
-            let circumstances = each.collect::<Option<Vec<_>>>().map(|each| digest(&(edits, each)));
+            let circumstances_with = |sites: &[Option<u64>]| {
+                let each = monitors()
+                    .map(|(it, scope)| (*sites.get(scope)?).zip(it.circumstances(now, &self.scopes[scope])));
+                each.collect::<Option<Vec<_>>>().map(|each| digest(&(edits, each)))
+            };
+            let circumstances = circumstances_with(&sites);
 
             let heard_through = |site| self.sites.checked_through([site]);
             let until = monitors().map(|(it, _)| Some(it.final_validity(heard_through)?.until_unix_ms));
@@ -109,15 +117,21 @@ impl Leader {
 
             let Some(inherited) = &mut running.handovers.inherited else { continue };
             let is_certain = || monitors().all(|(it, scope)| it.is_free_of_doubt(now, &self.scopes[scope]));
+            let circumstances = inherited.sites.as_deref().map_or(circumstances, circumstances_with);
             let was_confirmed = std::mem::replace(
                 &mut inherited.is_confirmed,
                 circumstances == inherited.view.handover.map(|it| it.circumstances)
                     && (!inherited.has_later_certainty || is_certain()),
             );
-            let awaits_sites = !was_confirmed
-                && monitors().any(|(_, scope)| sites[scope].is_none())
-                && !monitors().any(|(monitor, _)| monitor.has_begun());
-            if now.steady_ms >= inherited.until_ms || !(inherited.is_confirmed || awaits_sites) {
+            if inherited.is_confirmed {
+                inherited.sites.get_or_insert_with(|| sites.clone());
+                let missing = monitors().flat_map(|(_, scope)| &self.scopes[scope].missing);
+                inherited.view.missing = missing.copied().sorted_unstable().collect();
+            } else {
+                inherited.has_later_certainty |=
+                    monitors().any(|(it, scope)| it.may_be_certain(now, &self.scopes[scope]));
+            }
+            if now.steady_ms >= inherited.until_ms {
                 running.handovers.inherited = None;
             } else if inherited.is_confirmed && !was_confirmed {
                 self.publisher.grant_soon();

@@ -1,10 +1,12 @@
 //! Telling operators what the keyed rules wait for.
 
+use std::collections::BTreeSet;
+
 use super::Leader;
 use super::rules::{Monitored, RunningRule};
 use crate::outputs::outbox::Outbox;
 use crate::timing::PROMISE_MS;
-use crate::{Event, Glance, Now, Progress, Work};
+use crate::{Event, Glance, LateSite, Now, Progress, SiteId, Work};
 
 /// It looks this often for rules that have no status…
 const LOOK_MS: u64 = 500;
@@ -30,6 +32,23 @@ impl Leader {
             statements: self.monitored().filter_map(Monitored::keyed).map(|it| it.monitor.decoded()).sum(),
             looks: self.monitored().map(|it| it.monitor().looks()).sum(),
             rows: self.tables.listed_rows,
+        }
+    }
+
+    /// Logs what these sites owe, which are about to be called missing.
+    pub(super) fn log_late_sites(&self, now: Now, sites: &[SiteId], outbox: &mut Outbox) {
+        for &site in BTreeSet::from_iter(sites).into_iter().take(MOST_LOGGED) {
+            let since_ms = |it: &Monitored| Some(it.monitor().awaited().find(|(other, _)| *other == site)?.1);
+            let waits = self.monitored().filter_map(|it| Some((since_ms(it)?, it)));
+            let Some((since_ms, monitored)) = waits.min_by_key(|(ms, _)| *ms) else { continue };
+            let silent_ms = now.steady_ms.saturating_sub(self.sites.spoke_ms(site));
+            outbox.event(Event::GivenUp(Box::new(LateSite {
+                site: self.fleet.sites[site.index()].name.clone(),
+                rule: monitored.monitor().rule().name.clone(),
+                waited_ms: now.steady_ms.saturating_sub(since_ms),
+                last_report_ms: self.sites.lag_ms(site).map(|lag_ms| (silent_ms, lag_ms)),
+                stream: monitored.keyed().and_then(|it| it.monitor.late_stream(site)),
+            })));
         }
     }
 

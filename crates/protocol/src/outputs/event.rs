@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::advice::Why;
-use crate::{AlertId, CoordinatorId, Progress, Term, Tick};
+use crate::{AlertId, CoordinatorId, LateSite, Progress, Term, Tick};
 
 /// Something that an operator may want explained. It displays as one sentence.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,6 +32,8 @@ pub enum Event {
     Resumed(Resumptions),
     /// A keyed rule has no status to serve.
     Unserved(Box<Progress>),
+    /// A site that holds a lease is called missing, since a rule has waited for it too long.
+    GivenUp(Box<LateSite>),
     /// This coordinator's claim is durable.
     Leading {
         /// The term that it leads.
@@ -129,6 +131,7 @@ impl fmt::Display for Event {
                 resumed + declined + unanswered + unmirrored
             ),
             Self::Unserved(progress) => write!(f, "a rule has no status: {progress}"),
+            Self::GivenUp(site) => write!(f, "{site}"),
             Self::Leading { term } => write!(f, "this coordinator now leads term {term}"),
         }
     }

@@ -129,3 +129,56 @@ impl fmt::Display for Progress {
         )
     }
 }
+
+/// A site that a rule has waited for in vain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LateSite {
+    /// Its name.
+    pub site: String,
+    /// The rule that has waited longest…
+    pub rule: String,
+    /// …and for how long.
+    pub waited_ms: u64,
+    /// The time since its last report, if this leader has had one, and how old that was when it came.
+    pub last_report_ms: Option<(u64, i64)>,
+    /// Its stream, if the rule is keyed.
+    pub stream: Option<LateStream>,
+}
+
+/// What the leader has of such a site's stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LateStream {
+    /// What the round waits for.
+    pub wait: Wait,
+    /// Whether a frame lacks ids.
+    pub lacks_ids: bool,
+    /// The site's bytes that have come…
+    pub received: u64,
+    /// …that it has room for, and that have not…
+    pub on_their_way: u64,
+    /// …and that wait for room.
+    pub waiting: u64,
+    /// The leader's bytes that the site has not acknowledged.
+    pub unacked: u64,
+}
+
+impl fmt::Display for LateSite {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { site, rule, waited_ms, .. } = self;
+        write!(f, "{site} is called missing, because {rule} has waited {waited_ms} ms for it. ")?;
+        match self.last_report_ms {
+            Some((ms, lag_ms)) => write!(f, "Its last report came {ms} ms ago, and was {lag_ms} ms old")?,
+            None => write!(f, "This leader has had no report from it")?,
+        }
+        let Some(LateStream { wait, lacks_ids, received, on_their_way, waiting, unacked }) = &self.stream
+        else {
+            return Ok(());
+        };
+        write!(
+            f,
+            ". It owes: {}. Bytes: {received} received, {on_their_way} on their way, {waiting} waiting for room, \
+             {unacked} sent to it and not acknowledged",
+            if *lacks_ids { "ids" } else { wait.name() }
+        )
+    }
+}

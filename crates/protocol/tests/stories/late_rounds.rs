@@ -69,6 +69,37 @@ fn a_site_that_returns_in_a_storm_is_the_only_one_to_be_asked_for_its_keys() {
 }
 
 #[test]
+fn a_site_that_returns_with_a_new_process_opens_none_of_the_keys_that_fire() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    stage.run(3_000);
+    (1..3).for_each(|site| stage.stop(site));
+    storm(&mut stage, 10);
+    stage.run(500);
+    stage.restart_with(2, true);
+    let most_open = (0..450).map(|_| (stage.run(10), progress(&mut stage).open_keys).1).max();
+    assert_eq!(most_open, Some(0));
+    assert!(progress(&mut stage).keys_across >= 3_000);
+    assert_eq!(stage.look_up(&["c7"]).unwrap().missing_sites, ["site-1"]);
+}
+
+#[test]
+fn a_site_that_leaves_and_returns_has_no_key_restated_whose_page_never_said_that_it_was_missing() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}unseen_for = '0s'"));
+    stage.run(3_000);
+    stage.stop(1);
+    stage.run(12_000);
+    storm(&mut stage, 10);
+    stage.stop(2);
+    storm(&mut stage, 8);
+    assert_eq!(stage.look_up(&["c7"]).unwrap().missing_sites, ["site-1", "site-2"]);
+    let before = stage.changes.len();
+    stage.restart(2);
+    storm(&mut stage, 8);
+    assert_eq!(stage.look_up(&["c7"]).unwrap().missing_sites, ["site-1"]);
+    assert_eq!(stage.changes[before..].iter().filter(|it| !it.group.is_empty()).count(), 0);
+}
+
+#[test]
 fn a_round_does_not_wait_for_the_sums_that_restate_a_firing_key() {
     let mut stage = Stage::keyed(1, ERRORS);
     storm(&mut stage, 8);

@@ -215,6 +215,109 @@ fn an_inherited_status_ends_with_a_sites_lease() {
     assert!(!answers(&mut stage, 5_000).iter().any(is_safe), "SAFE is served past a lease");
 }
 
+/// Leaves a site cut off from both standbys until the new leader has called it missing.
+fn cut_off_until_missed(stage: &mut Stage, site: usize) {
+    stage.cut_off.extend([(site, 1), (site, 2)]);
+    assert!((0..1_200).any(|_| (stage.run(10), !is_present(stage, site)).1));
+}
+
+fn is_present(stage: &Stage, site: usize) -> bool {
+    let (leader, now) = stage.coordinator(1);
+    leader.sites(now).map_or(true, |sites| sites[site].present)
+}
+
+/// Brings a site back, and runs until the new leader counts it again.
+fn let_return(stage: &mut Stage, site: usize) {
+    stage.cut_off.retain(|(other, _)| *other != site);
+    assert!((0..1_200).any(|_| (stage.run(10), is_present(stage, site)).1));
+}
+
+#[test]
+fn an_inherited_status_is_served_again_once_a_site_that_was_given_up_is_back() {
+    let mut stage = slow_to_take_over(SLOW);
+    stage.run_to(ROUND + 0.5);
+    kill_the_leader(&mut stage);
+    stall_the_first_round(&mut stage);
+    cut_off_until_missed(&mut stage, 1);
+    assert_eq!(answer(&stage, "acme"), None, "SAFE is served although a site is missing");
+    stage.repeat_last_probe();
+    let_return(&mut stage, 1);
+    stage.run(200);
+    assert_eq!(answer(&stage, "acme"), Some((State::Safe, true)));
+}
+
+#[test]
+fn an_inherited_doubt_goes_on_being_served_when_one_more_site_is_missing() {
+    let mut stage = slow_to_take_over(SLOW);
+    stage.cut_off.extend([(0, 0), (0, 1), (0, 2)]);
+    stage.run_to(ROUND + 27.5);
+    kill_the_leader(&mut stage);
+    stall_the_first_round(&mut stage);
+    stage.run(1_000);
+    assert_eq!(answer(&stage, "acme"), Some((State::Uncertain, true)));
+    cut_off_until_missed(&mut stage, 1);
+    stage.run(200);
+    assert_eq!(answer(&stage, "acme"), Some((State::Uncertain, true)));
+    assert_eq!(stage.read(|leased| Some(leased.rules().next()?.live.missing.len())), Some(2));
+}
+
+#[test]
+fn an_inherited_doubt_is_not_served_again_once_the_new_leader_has_said_safe() {
+    let mut stage = slow_to_take_over(SLOW);
+    stage.cut_off.extend([(0, 0), (0, 1), (0, 2)]);
+    stage.run_to(ROUND + 27.5);
+    kill_the_leader(&mut stage);
+    stage.run(1_000);
+    assert_eq!(answer(&stage, "acme"), Some((State::Uncertain, true)));
+    stage.bulk_delay_ms = 0;
+    let_return(&mut stage, 0);
+    assert!((0..1_000).any(|_| (stage.run(10), answer(&stage, "acme") == Some((State::Safe, false))).1));
+    stall_the_first_round(&mut stage);
+    cut_off_until_missed(&mut stage, 0);
+    assert_eq!(inherited_ms(&answers(&mut stage, 2_000)), 0, "a doubt is inherited beside a later SAFE");
+}
+
+/// Every site pushes 150 keys whose sums change in each beat, which takes less than a packet.
+fn run_with_small_updates(stage: &mut Stage, beats: i128) {
+    for beat in 0..beats {
+        for (site, nth) in (0..3).flat_map(|site| (0..150).map(move |nth| (site, nth))) {
+            stage.set(site, &format!("c{nth}"), [100_000 + 37 * nth * beat, 90_000 + 11 * nth * beat]);
+        }
+        stage.run(1_500);
+    }
+}
+
+#[test]
+fn a_site_that_answers_a_new_leader_is_not_missing_while_a_few_of_its_bytes_are_fetched_again() {
+    let mut stage = Stage::keyed(3, ERRORS);
+    stage.keeps_marks = true;
+    run_with_small_updates(&mut stage, 8);
+    kill_the_leader(&mut stage);
+    stage.bulk_delay_ms = 0;
+    stage.forgery = Some(|report| report.ledgers.iter_mut().for_each(|(_, it)| it.chunk.drop_bytes()));
+    stage.run(2_200);
+    stage.forgery = None;
+    stage.run(2_000);
+    assert!(!stage.was_uncertain_since(10.0), "a site that speaks is called missing");
+    assert_eq!(answer(&stage, "acme"), Some((State::Safe, false)));
+}
+
+#[test]
+fn the_first_probe_of_a_new_leader_brings_an_update_that_was_lost() {
+    let mut stage = Stage::keyed(3, ERRORS);
+    stage.keeps_marks = true;
+    run_with_small_updates(&mut stage, 8);
+    (0..150).for_each(|nth| stage.set(2, &format!("c{nth}"), [200_000 + 997 * nth, 150_000 + 13 * nth]));
+    kill_the_leader(&mut stage);
+    stage.bulk_delay_ms = 0;
+    assert!((0..100).any(|_| stage.run(10).contains("c1 → site-2")));
+    stage.lost_reports[2] = 1;
+    let is_served = |stage: &Stage| answer(stage, "acme") == Some((State::Safe, false));
+    let took_ms = (0..2_000).step_by(10).find(|_| (stage.run(10), is_served(&stage)).1);
+    // The probe leaves after 360 ms, and a round trip takes 100.
+    assert!(took_ms.is_some_and(|ms| ms <= 500), "it took a second round trip: {took_ms:?} ms");
+}
+
 /// Runs until the store has taken a commit of which no read lease knows.
 fn until_the_store_is_ahead(stage: &mut Stage, has_changed: impl Fn(&Stage) -> bool) {
     assert!((0..3_000).any(|_| (stage.run(10), has_changed(stage)).1));

@@ -68,7 +68,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             {
                 watch.note_failing(&failing);
             }
-            watch.note_return(returned);
+            watch.note_return(returned, &scope.present);
             restated += usize::from(watch.refresh_if_stale(round, value));
         }
     }

@@ -95,4 +95,9 @@ impl<P: KeyedProver> Monitor<P> {
     pub fn is_free_of_doubt(&self, now: Now, scope: &Scope) -> bool {
         self.doubts_in(now.tick() - 1, scope) == (None, None) && scope.excluded.is_empty()
     }
+
+    /// Whether it could now say SAFE or FIRING of some key.
+    pub fn may_be_certain(&self, now: Now, scope: &Scope) -> bool {
+        self.has_begun() && self.doubts_in(now.tick() - 1, scope).0.is_none()
+    }
 }

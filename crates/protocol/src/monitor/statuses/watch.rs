@@ -133,6 +133,8 @@ struct Refresh {
     has_new_blame: bool,
     /// Whether a site has returned that clients were told is missing.
     has_site_returned: bool,
+    /// The cut that they were told of, unless it has a site that they were told is missing.
+    cut: Option<Arc<Cut>>,
     /// A cut of this tick or a later one is wanted.
     due: Option<Tick>,
 }
@@ -143,6 +145,17 @@ impl Refresh {
 
     /// A value is restated once it has moved by this part.
     const MOVE: f64 = 0.1;
+
+    /// That of a status which clients have been told, and whose cut counts as `checked`.
+    fn after(status: &Status, decision: &Decision, checked: Tick) -> Self {
+        let cut = match status {
+            Status::Uncertain { missing, .. } if decision.across => {
+                Some(decision.cut.clone()).filter(|cut| !missing.iter().any(|site| cut.covers(*site)))
+            }
+            _ => None,
+        };
+        Self { value: decision.value, checked, cut, ..Self::default() }
+    }
 
     fn is_stale(&self, value: f64) -> bool {
         self.has_new_blame || self.value.is_none_or(|told| (value - told).abs() > Self::MOVE * told.abs())
@@ -209,7 +222,7 @@ impl Watch {
         };
         // Takeovers in a row must not put off the restating of its value, nor bring that of all keys forward.
         let checked = first_round - first_round.since(cut.tick) % Refresh::AFTER_TICKS;
-        self.refresh = Refresh { value: Some(value), checked, ..Refresh::default() };
+        self.refresh = Refresh { value: Some(value), ..Refresh::after(&change.status, found, checked) };
         (self.flaw, self.shown.gist, self.shown_at) = (flaw, Some(change.status.gist()), cut.tick);
         self.evidence = Some(Evidence {
             limit,
@@ -381,9 +394,11 @@ impl Watch {
     }
 
     /// Some site has returned at this tick. If clients were last told of a cut without it, its incident is to be restated.
-    pub fn note_return(&mut self, tick: Tick) {
+    pub fn note_return(&mut self, tick: Tick, present: &[SiteId]) {
         let is_partial = matches!(self.shown.gist, Some(Gist::Uncertain(_, Some(_))));
-        self.refresh.has_site_returned |= is_partial && tick > self.refresh.checked;
+        let has_all = |cut: &Arc<Cut>| present.iter().all(|site| cut.covers(*site));
+        self.refresh.has_site_returned |=
+            is_partial && tick > self.refresh.checked && !self.refresh.cut.as_ref().is_some_and(has_all);
     }
 
     /// Asks for a cut at this `round` to restate its incident on, unless that is young or its `value` is known to be no news.
@@ -640,8 +655,7 @@ impl Watch {
             self.alert.note_finding(decision.across);
             let named =
                 if decision.across { std::mem::take(&mut self.refresh.named) } else { Box::default() };
-            self.refresh =
-                Refresh { value: decision.value, checked: decision.cut.tick, named, ..Refresh::default() };
+            self.refresh = Refresh { named, ..Refresh::after(&status, decision, decision.cut.tick) };
         }
         let (incident, holders) = (self.alert.page(), self.alert.awaited().to_vec());
         let last = std::mem::replace(

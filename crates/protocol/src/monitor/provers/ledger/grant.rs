@@ -61,6 +61,8 @@ pub(crate) struct Grant {
     gap_ms: Option<u64>,
     /// When many bytes were last seen to be under way, in either direction.
     pub busy_ms: u64,
+    /// When some of the site's bytes, however few, were last seen to be missing.
+    pub lacking_ms: u64,
     /// The bytes of the last two rounds, and of this one so far.
     rounds: [u64; 3],
 }
@@ -94,6 +96,9 @@ impl Grant {
             stream.ask_again();
         }
         self.note_received(now, before..stream.received());
+        if stream.lacks_bytes() {
+            self.lacking_ms = now.steady_ms;
+        }
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 //! gives the kernel one round with the few keys that are across or have an alert.
 
 mod book;
+mod briefing;
 mod copy;
 mod credit;
 mod deferral;
@@ -161,6 +162,8 @@ pub(crate) struct LedgerProver {
     departures: departures::Departures,
     /// See [`Scope::latecomers`].
     latecomers: Vec<SiteId>,
+    /// The sites that have begun anew, and have yet to be [told](briefing) what the others were asked.
+    unbriefed: BTreeSet<SiteId>,
     /// How many fresh rounds have closed.
     rounds: u64,
     counts: progress::Counts,
@@ -252,6 +255,7 @@ impl LedgerProver {
             deferral: deferral::Deferral::default(),
             departures: departures::Departures::default(),
             latecomers: Vec::new(),
+            unbriefed: BTreeSet::new(),
             rounds: 0,
             counts: progress::Counts::default(),
             panel,

@@ -232,6 +232,7 @@ impl LedgerMonitor {
         else {
             if feed.afford_start(now) {
                 prover.start_over(now, site);
+                prover.unbriefed.insert(site);
             }
             return;
         };
@@ -263,6 +264,7 @@ impl LedgerMonitor {
     pub fn follow(&mut self, now: Now, all: Vec<LedgerAdvice>) {
         self.ask_for_ids(now);
         let prover = &mut self.prover;
+        prover.brief_next_site(now);
         let (is_idle, mut advised) = (prover.idle_after().is_some(), Vec::new());
         for advice in all {
             match advice {
@@ -351,6 +353,12 @@ impl LedgerMonitor {
     /// Whether more than a few packets have been under way to a site or from it since then, on the steady clock.
     pub fn is_busy_with(&self, site: SiteId, since_ms: u64) -> bool {
         self.prover.feeds.get(&site).is_some_and(|feed| feed.is_busy_since(since_ms))
+    }
+
+    /// The same, or the site has written bytes that had not come. The leader decides when to ask for those.
+    pub fn is_fetching_from(&self, site: SiteId, since_ms: u64) -> bool {
+        self.is_busy_with(site, since_ms)
+            || self.prover.feeds.get(&site).is_some_and(|feed| feed.grant.lacking_ms > since_ms)
     }
 
     /// When bytes last came from a site, or it was given room for more, on the steady clock.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{LedgerMonitor, LedgerProver, Phase};
 use crate::monitor::statuses::Prover;
-use crate::{Glance, Now, Progress, SiteId, Wait};
+use crate::{Glance, LateStream, Now, Progress, SiteId, Wait};
 
 /// What is counted only to be shown.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +34,22 @@ impl LedgerMonitor {
     /// See [`crate::Work::statements`].
     pub fn decoded(&self) -> usize {
         self.prover.counts.decoded
+    }
+
+    pub fn late_stream(&self, site: SiteId) -> Option<LateStream> {
+        let feed = self.prover.feeds.get(&site)?;
+        Some(LateStream {
+            wait: match feed.owes_reply() {
+                _ if feed.owes_update(self.prover.tick) => Wait::Updates,
+                Some(_) => Wait::Replies,
+                None => Wait::Query,
+            },
+            lacks_ids: feed.lacks_ids_since().is_some(),
+            received: feed.stream().received(),
+            on_their_way: feed.grant.on_its_way(feed.stream()),
+            waiting: feed.grant.waiting(feed.stream()),
+            unacked: feed.stream().unacked(),
+        })
     }
 
     pub fn glance(&self) -> Glance {

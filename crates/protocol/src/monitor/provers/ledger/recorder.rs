@@ -76,6 +76,11 @@ impl Recorder {
         matches!(self.origin, Origin::Resumed)
     }
 
+    /// Whether that is so, or the site has yet to say.
+    pub fn has_copy(&self) -> bool {
+        matches!(self.origin, Origin::Offered(_) | Origin::Resumed)
+    }
+
     pub fn count_in(&self, counts: &mut Resumptions) {
         *match self.origin {
             Origin::New => &mut counts.unmirrored,

@@ -44,7 +44,7 @@ const WORTH_A_LATE_STEP: std::ops::Range<usize> = 50_000..1_000_000;
 const FULL_STEPS: u32 = 5;
 
 /// With more buckets open than this, sites that have just joined the round get a step of their own.
-const MANY_OPEN: usize = 200;
+pub(super) const MANY_OPEN: usize = 200;
 
 /// With the 3 s deadline, the first step does not wait for the updates of the last site in so many.
 const STRAGGLERS: usize = 16;
@@ -101,11 +101,12 @@ impl LedgerProver {
             || (!lacks.names.is_empty() && attempt.steps < self.cheap_steps() + FULL_STEPS)
     }
 
-    /// Whether a round with the 3 s deadline waits for this site, and for hardly any other.
+    /// Whether a round with the 3 s deadline waits for this site, and for hardly any other. In a first round, only a stream
+    /// that goes on from a copy is known to be small.
     pub(super) fn waits_only_for_few_with(&self, site: SiteId) -> bool {
         let few = self.feeds.len().div_ceil(STRAGGLERS);
         !self.cadence.is_slow
-            && self.rounds > 0
+            && (self.rounds > 0 || self.feeds.get(&site).is_some_and(|it| it.recorder().has_copy()))
             && self.owing().nth(few).is_none()
             && self.owing().any(|(it, _)| it == site)
     }
