@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -10,8 +11,8 @@ use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use safezone_backtest::percentile;
 use safezone_coordinator::json::State;
-use safezone_protocol::TICK_MS;
 use safezone_protocol::timing::{MAX_ELECTION_TIMEOUT_MS, PROMISE_MS};
+use safezone_protocol::{Bounds, TICK_MS};
 use safezone_rules::RuleSet;
 use safezone_simnet::{Links, Loss};
 use serde::Serialize;
@@ -32,6 +33,11 @@ const AROUND_MS: u64 = 750;
 /// A failover is over this long after it began.
 const FAILOVER_MS: u64 = 6_000;
 
+/// Sites are restarted in so many waves, this far apart, and each is away for about as long as at the test bed.
+const WAVES: usize = 5;
+const WAVE_MS: u64 = 8_000;
+const RESTART_MS: Range<u64> = 5_500..9_000;
+
 const FIELDS: &str = r#"
     window = "10s"
     lease = "10s"
@@ -39,6 +45,7 @@ const FIELDS: &str = r#"
 "#;
 
 const KEYED_RULE: &str = "customer-errors";
+const FIRING: &str = "firing-";
 const PLAIN_RULE: &str = "[[rule]]\nname = 'origin-concentration'\nvalue = 'entropy(origin)'\nbelow = 1.2\n";
 
 /// What to measure.
@@ -65,6 +72,9 @@ pub struct Failovers {
     /// How many microseconds a site's message takes the leader
     #[arg(long, default_value_t = MESSAGE_US, value_parser = clap::value_parser!(u64).range(..1_000_000))]
     pub message_us: u64,
+    /// How many cores each coordinator has
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
+    pub cores: u8,
     /// Also watch this many keys, with a rule that has no `for`
     #[arg(long, default_value_t = 0)]
     pub keys: u32,
@@ -76,6 +86,12 @@ pub struct Failovers {
     /// How many of the keys cross
     #[arg(long, default_value_t = 1)]
     pub crossing: u32,
+    /// How many more keys fire from the start, beside four times as many that have errors and stay under the limit
+    #[arg(long, default_value_t = 0, requires = "busy")]
+    pub firing: u32,
+    /// Once the failover is over, restart so many sites every 8 s, five times
+    #[arg(long, value_name = "SITES", default_value_t = 0)]
+    pub restarts: usize,
     /// Strike only at the worst moment: as the leader sends the alert to the store, which then takes its longest to elect
     #[arg(long)]
     pub at_the_commit: bool,
@@ -169,7 +185,8 @@ impl Failovers {
         {
             let is_across =
                 status.status == State::Firing || status.partial.as_ref().is_some_and(|it| it.across);
-            if is_across && (status.rule == KEYED_RULE) != status.group.is_empty() {
+            let is_new = !status.group.values().any(|key| key.starts_with(FIRING));
+            if is_across && is_new && (status.rule == KEYED_RULE) != status.group.is_empty() {
                 first_ms.entry(&status.group).or_insert(*at_ms);
             }
         }
@@ -183,9 +200,10 @@ impl Failovers {
     /// One run, and when its values cross.
     pub fn plan(&self, seed: u64) -> anyhow::Result<(Plan, u64)> {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let at = rng.random_range(0.5..0.6);
-        let curve = [[at, 0.0], [at, 3.0], [at + 0.1, 3.0], [at + 0.1, 0.0]];
-        let [fill, duration] = [FILL_MS, STORY_MS].map(|ms| Some(Duration::from_millis(ms)));
+        let part = STORY_MS as f64 / self.story_ms() as f64;
+        let (at, length) = (part * rng.random_range(0.5..0.6), part * 0.1);
+        let curve = [[at, 0.0], [at, 3.0], [at + length, 3.0], [at + length, 0.0]];
+        let [fill, duration] = [FILL_MS, self.story_ms()].map(|ms| Some(Duration::from_millis(ms)));
         let options = Options {
             seed,
             sites: Some(self.sites),
@@ -202,10 +220,11 @@ impl Failovers {
         let others = (0..self.sites).filter(|site| *site != flooded);
         let (missing, present) = (others.clone().take(self.missing), others.skip(self.missing));
         let outage = Fault::IsolateSites(missing.collect(), Way::Both);
-        let outage = Episode { at_ms: FILL_MS, cue: None, for_ms: STORY_MS, fault: outage };
+        let outage = Episode { at_ms: FILL_MS, cue: None, for_ms: self.story_ms(), fault: outage };
         let mut plan = Plan {
             boot_ms: FILL_MS,
             message_us: Some(self.message_us),
+            bounds: Bounds { lanes: self.cores.into(), ..Bounds::default() },
             has_no_mirror: self.no_mirror,
             regions: Regions { round_trip_ms: self.apart_ms, loss_percent: self.loss },
             links: Links { site_loss: Loss::percent(self.loss), ..Links::default() },
@@ -215,10 +234,19 @@ impl Failovers {
         if !self.no_fault {
             plan.episodes.extend(self.faults(seed, crossing_ms, rng));
         }
+        for (nth, site) in present.clone().take(WAVES * self.restarts).enumerate() {
+            let at_ms = FILL_MS + STORY_MS + (nth / self.restarts) as u64 * WAVE_MS;
+            let fault = Fault::Kill(Target::Site(site), Disk::Intact);
+            plan.episodes.push(Episode { at_ms, cue: None, for_ms: rng.random_range(RESTART_MS), fault });
+        }
         if self.keys > 0 {
             self.add_keys(&mut plan, crossing_ms, present.chain([flooded]).collect())?;
         }
         Ok((plan, crossing_ms))
+    }
+
+    fn story_ms(&self) -> u64 {
+        STORY_MS + if self.restarts > 0 { WAVES as u64 * WAVE_MS + RESTART_MS.end } else { 0 }
     }
 
     fn faults(&self, seed: u64, crossing_ms: u64, rng: &mut SmallRng) -> Vec<Episode> {
@@ -249,7 +277,7 @@ impl Failovers {
              [[rule]]\nname = '{KEYED_RULE}'\nvalue = 'mean({STATUS} >= 500)'\nby = ['{CUSTOMER}']\n\
              above = {limit}\nmin_records = {least}\nwindow = '{window}'\nmax_groups = {}\n",
             plan.rules.source(),
-            self.keys
+            self.keys + 5 * self.firing
         );
         plan.rules = RuleSet::parse(&source)?.into();
         let healthy = Flow {
@@ -259,7 +287,7 @@ impl Failovers {
             has_random_names: false,
             customers: 0..self.keys,
             sites: (0..self.sites).collect(),
-            when_ms: 0..(FILL_MS + STORY_MS) as i64,
+            when_ms: 0..(FILL_MS + self.story_ms()) as i64,
             every_ms: 4_000,
             is_random: true,
             records: 1,
@@ -280,11 +308,33 @@ impl Failovers {
             Some(rate) => {
                 let customers = self.keys.saturating_sub(self.crossing)..self.keys;
                 self.long_tail(rate, &healthy)
+                    .chain(self.failing_throughout(&healthy))
                     .chain([Flow { customers, records: least, ..failing }])
                     .collect()
             }
         };
         Ok(())
+    }
+
+    /// Each of these keys has 50 records a second, of which a fifth fail, or one in 25, or one in 50. A few sites have most.
+    fn failing_throughout(&self, like: &Flow) -> impl Iterator<Item = Flow> {
+        let weight = |site: usize| 1 + self.sites / (4 + site * 7 % self.sites);
+        let sites = Vec::from_iter((0..self.sites).flat_map(|site| std::iter::repeat_n(site, weight(site))));
+        let kinds =
+            [(FIRING, 1, 10), ("near-", 1, 2), ("far-", 3, 1)].into_iter().filter(|_| self.firing > 0);
+        kinds.flat_map(move |(prefix, times, errors)| {
+            [(50 - errors, 200), (errors, 503)].map(|(records, status)| Flow {
+                seed: like.seed.wrapping_add(records),
+                prefix: prefix.into(),
+                customers: 0..times * self.firing,
+                sites: sites.clone(),
+                when_ms: -60_000..like.when_ms.end,
+                every_ms: 1_000,
+                records,
+                status,
+                ..like.clone()
+            })
+        })
     }
 
     /// Zipf's law: each band of keys is twice as wide as the last, and has as many records. The window starts full.

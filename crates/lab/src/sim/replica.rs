@@ -186,7 +186,8 @@ impl Replica {
                 }
                 let before = process.machine.work();
                 process.step(outside, now, id);
-                let step_ms = outside.plan.work_scale.step_ms(before, process.machine.work());
+                let (scale, workers) = (outside.plan.work_scale, outside.plan.bounds.lanes);
+                let step_ms = scale.step_ms(before, process.machine.work(), workers);
                 // What fits between two steps delays nothing that matters.
                 if step_ms > STEP_MS {
                     process.intake.hold_up(outside.agenda.now_ms, step_ms);

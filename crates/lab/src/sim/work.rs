@@ -37,10 +37,11 @@ impl WorkScale {
         )
     }
 
-    /// How long a step takes that raises a leader's work from one count to the other.
-    pub(super) fn step_ms(self, before: Work, after: Work) -> u64 {
+    /// How long a step takes that raises a leader's work from one count to the other. Its `workers` share the statements, and
+    /// a busy leader has been seen to keep half of them at work: see journal/leaders-cores.md.
+    pub(super) fn step_ms(self, before: Work, after: Work, workers: usize) -> u64 {
         let more = |count: fn(Work) -> usize| count(after).saturating_sub(count(before)) as u64;
-        let ns = STATEMENT_NS * more(|it| it.statements)
+        let ns = STATEMENT_NS * more(|it| it.statements) / (workers as u64 / 2).max(1)
             + LOOK_NS * more(|it| it.looks)
             + ROW_NS * more(|it| it.rows);
         self.0 * ns / 1_000_000
@@ -101,7 +102,8 @@ mod tests {
     fn a_step_is_charged_for_the_work_that_it_adds_and_holds_up_the_sites_messages() {
         let (before, after) =
             (Work { statements: 500, looks: 0, rows: 9 }, Work { statements: 5_500, looks: 3_000, rows: 0 });
-        assert_eq!([0, 1, 16].map(|scale| WorkScale(scale).step_ms(before, after)), [0, 13, 208]);
+        assert_eq!([0, 1, 16].map(|scale| WorkScale(scale).step_ms(before, after, 1)), [0, 13, 208]);
+        assert_eq!([2, 8].map(|workers| WorkScale(16).step_ms(before, after, workers)), [208, 88]);
         let mut intake = Intake::default();
         intake.hold_up(1_000, 208);
         assert_eq!(intake.wait_ms(1_008, &Segment::Hello, MESSAGE_US, WorkScale(16)), Some(200));
