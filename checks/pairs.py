@@ -25,7 +25,7 @@ from power import Disk
 SITES, SENDERS_EACH = 3, 3
 SINGLE = ["kill", "stop", "pause", "partner", "coordinators", "isolate", "power", "old", "empty", "damage", "full"]
 SEVERAL = ["both-killed", "both-lose-power", "with-leader", "no-coordinators", "one-then-other", "flapping"]
-SEVERAL += ["old-alone", "both-damaged", "restore"]
+SEVERAL += ["old-alone", "both-damaged", "restore", "lost-end", "lost-end-of-copy"]
 
 
 class Pair:
@@ -141,6 +141,11 @@ class Scene:
             file.seek(self.dice.randrange(segment.stat().st_size * 9 // 10))
             file.write(self.dice.randbytes(16))
 
+    def lose_end(self, node: Node) -> None:
+        """Cuts the second half off the newest segment."""
+        segment = max((node.data / "log").iterdir())
+        os.truncate(segment, len(segment.read_bytes().rstrip(b"\0")) // 2)
+
     @contextlib.contextmanager
     def full(self, node: Node) -> Iterator[None]:
         pair, ballast = next(it for it in self.pairs if node in it.members), node.data / "ballast"
@@ -211,6 +216,12 @@ class Scene:
         elif name == "both-damaged":
             with self.down([node, partner], self.damage):
                 wait(3)
+        elif name in ("lost-end", "lost-end-of-copy"):
+            # Either the copy or the disk that is listed has the longer log.
+            with self.down([node, partner]):
+                node.copy_disk()
+                self.replace_disk(node, False)
+                self.lose_end(partner if name == "lost-end" else node)
         elif name == "old-alone":
             # The copy is newer than the site's last report, so the leader cannot tell that it is old.
             node.signal(signal.SIGSTOP)
