@@ -3,6 +3,7 @@
 use rand::seq::IndexedRandom;
 use safezone_protocol::Tick;
 use safezone_protocol::pair::{InSyncSet, MemberId};
+use safezone_protocol::timing::MAX_ROUND_TRIP_MS;
 use safezone_simnet::{Loss, Node};
 
 use super::plan::{Disk, Fault, Plan, Target, id_of};
@@ -10,7 +11,7 @@ use super::site::{KEEPALIVE_MS, Pair};
 use super::world::{Outside, World};
 use crate::promises::{FaultKind, FaultSpan};
 
-/// Over a longer round trip to the coordinators, a takeover may outlast the deadline of a cut.
+/// Over a longer round trip to the coordinators, a takeover that begins as a heartbeat is due may outlast the lease.
 pub const NEAR_MS: u64 = 60;
 /// A pair has both members in sync this long after the last fault, which is time for TCP to find that a connection is dead.
 const HEALING_MS: u64 = KEEPALIVE_MS + 10_000;
@@ -28,7 +29,7 @@ impl Plan {
 
     /// Whether nothing goes wrong but with one member of a pair at a time. Then no site has any excuse.
     pub(super) fn hits_only_members(&self) -> bool {
-        let is_near = *self.round_trip_ms.end() <= NEAR_MS && self.regions == Default::default();
+        let is_near = *self.round_trip_ms.end() <= MAX_ROUND_TRIP_MS && self.regions == Default::default();
         let is_clear = self.links.site_loss == Loss::NONE && self.links.intake_kbit_s.is_none();
         is_near && is_clear && self.episodes.iter().all(|episode| episode.fault.pair().is_some())
     }

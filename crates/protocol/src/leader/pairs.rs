@@ -13,9 +13,18 @@ pub(super) struct Pairs {
     controllers: BTreeMap<SiteId, Controller>,
     /// When a member that is not in sync last asked for the lead, on the steady clock.
     stranded_ms: BTreeMap<SiteId, u64>,
+    /// When each was last given another active member, on the steady clock.
+    succeeded_ms: BTreeMap<SiteId, u64>,
     calls: BTreeSet<SiteId>,
     /// The pairs whose active member has not answered a call, each with the standby's answer and when that came.
     unanswered: BTreeMap<SiteId, Option<(u64, Ask)>>,
+}
+
+impl Pairs {
+    /// A member owes nothing from before it was made active. It has as long as any site to answer, and must dial first.
+    pub fn owed_since_ms(&self, site: SiteId, since_ms: u64) -> u64 {
+        self.succeeded_ms.get(&site).map_or(since_ms, |ms| since_ms.max(*ms))
+    }
 }
 
 impl Leader {
@@ -45,6 +54,9 @@ impl Leader {
         };
         let decision = self.pairs.controllers.entry(site).or_default().decide(ask, records);
         if let Decision::Commit(set) = decision {
+            if records.set.is_some_and(|last| last.active.member != set.active.member) {
+                self.pairs.succeeded_ms.insert(site, now.steady_ms);
+            }
             self.pairs.stranded_ms.remove(&site);
             self.pairs.unanswered.remove(&site);
             self.publisher.edit_lineage(|lineage| _ = Arc::make_mut(&mut lineage.pairs).insert(site, set));
