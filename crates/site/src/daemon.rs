@@ -9,20 +9,20 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use prometheus_client::registry::Registry;
 use safezone_ingest::Limits;
 use safezone_net::SecurityArgs;
-use safezone_net::http::Server;
-use safezone_net::link::Hello;
-use safezone_protocol::LogId;
-use safezone_protocol::TICK_MS;
+use safezone_net::link::{EarlyDial, Hello};
+use safezone_protocol::{Epoch, LogId, TICK_MS};
 use safezone_rules::RuleSet;
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
-use crate::engine::Setting;
+use crate::engine::{Engine, Opened, Setting};
+use crate::mirror::Mirror;
+use crate::pair::Seat;
+use crate::port::Port;
 use crate::state::StateFile;
-use crate::writer::{Retention, STATE_FILE, own_rules};
+use crate::writer::{Pairing, Retention, STATE_FILE, own_rules};
 use crate::{clock, files, memory, pair, window};
 
 /// The flags of `safezone site`.
@@ -91,48 +91,48 @@ pub fn run(args: &SiteArgs) -> anyhow::Result<()> {
     clock::resume(&args.data.join(STATE_FILE)).with_context(|| args.cannot_open())?;
     let Some(()) = runtime.block_on(args.security.wait_for_clock(&shutdown)) else { return Ok(()) };
     let (security, membership) = (args.security.load()?, crate::membership::open(&args.data));
-    let site =
-        Arc::new(Setting { args: args.clone(), security, membership, runtime: runtime.handle().clone() });
-    match args.pair.member {
-        Some(member) => pair::run(&site, member, threads, &shutdown)?,
-        None => run_alone(&site, threads, shutdown)?,
-    }
+    let site = Arc::new(Setting {
+        args: args.clone(),
+        security,
+        membership,
+        runtime: runtime.handle().clone(),
+        pair_gauges: pair::Gauges::default(),
+        early_dials: args.coordinators.iter().map(|_| EarlyDial::default()).collect(),
+    });
+    serve(&site, threads, &shutdown)?;
     // An audit or a name lookup that is still running is not worth waiting for.
     drop(entered);
     runtime.shutdown_background();
     Ok(())
 }
 
-fn run_alone(site: &Arc<Setting>, threads: usize, shutdown: CancellationToken) -> anyhow::Result<()> {
+/// Runs as a lone site and as a member of a pair in turn, as the flags say.
+fn serve(site: &Arc<Setting>, threads: usize, shutdown: &CancellationToken) -> anyhow::Result<()> {
+    let mut wanted = site.args.pair.watch()?;
+    let flags = wanted.borrow().clone();
+    let mut seat = flags.map(|flags| Seat::take(site, flags, false)).transpose()?;
+    let opened = seat.is_none().then(|| open_alone(site)).transpose()?;
+    let port = Port::open(site, threads)?;
+    let mut lone = opened.map(|opened| opened.start(&port.url)).transpose()?;
+    let outcome = loop {
+        if let Some(engine) = &lone {
+            port.lead_to(engine.router.clone());
+            let waiting = engine.stopped.run_until_cancelled(Seat::wait(site, &mut wanted));
+            seat = site.runtime.block_on(shutdown.run_until_cancelled(waiting)).flatten();
+        }
+        let Some(seat) = seat.take() else { break Ok(()) };
+        if let Err(error) = seat.run(site, &port, lone.take(), &wanted, shutdown).map(|it| lone = it) {
+            break Err(error);
+        }
+    };
+    lone.iter().for_each(|engine| engine.stopped.cancel());
+    port.close(&site.runtime)?;
+    outcome.and(lone.map_or(Ok(()), Engine::stop))
+}
+
+fn open_alone(site: &Arc<Setting>) -> anyhow::Result<Opened> {
     pair::check_alone(&site.args.data).with_context(|| site.args.cannot_open())?;
-    let opened = site.open(Registry::default(), None)?;
-    let (server, url) = site.bind(threads)?;
-    let engine = opened.start(&url, shutdown.clone())?;
-    site.runtime.block_on(server.serve(engine.router.clone(), shutdown));
-    engine.stop()
-}
-
-impl Setting {
-    /// Binds the port for records, and gives the URL to advertise.
-    pub fn bind(&self, threads: usize) -> anyhow::Result<(Server, String)> {
-        let server = Server::bind(self.args.listen, &self.security)?.with_threads(threads);
-        let url = self.args.advertise_url.clone().unwrap_or_else(|| default_url(&server));
-        anyhow::ensure!(
-            self.args.hello(&url, Some(u64::MAX), Some(LogId(u64::MAX))).fits(),
-            "--name, --advertise-url and --label are too long together"
-        );
-        Ok((server, url))
-    }
-}
-
-/// Nobody else can reach this machine at 0.0.0.0, so its host name stands in for that.
-fn default_url(server: &Server) -> String {
-    let address = server.local_addr();
-    if !address.ip().is_unspecified() {
-        return server.url();
-    }
-    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    server.url().replace(&address.to_string(), &format!("{host}:{}", address.port()))
+    site.open(Pairing { mirror: Arc::new(Mirror::new(Epoch(0), false, 0)), head_start: None })
 }
 
 impl SiteArgs {

@@ -9,7 +9,7 @@ use axum::Router;
 use futures::future::join;
 use prometheus_client::registry::Registry;
 use safezone_net::Security;
-use safezone_net::link::{Dialer, Membership, Traffic};
+use safezone_net::link::{Dialer, EarlyDial, Membership, Traffic};
 use safezone_protocol::LogId;
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
@@ -21,7 +21,7 @@ use crate::mirror::Mirror;
 use crate::shared::Shared;
 use crate::state::StateFile;
 use crate::writer::{Pairing, STATE_FILE, Writer};
-use crate::{clock, http, lock, owner, seed, uplink};
+use crate::{clock, http, lock, owner, pair, seed, uplink};
 
 /// What lasts as long as the process. It has locked its data directory.
 pub struct Setting {
@@ -29,13 +29,16 @@ pub struct Setting {
     pub security: Security,
     pub membership: Membership,
     pub runtime: Handle,
+    pub pair_gauges: pair::Gauges,
+    /// For each coordinator, the connection that a standby begins as it asks for the lead.
+    pub early_dials: Vec<EarlyDial>,
 }
 
 /// A data directory that has been recovered.
 pub struct Opened {
     site: Arc<Setting>,
     writer: Writer,
-    mirror: Option<Arc<Mirror>>,
+    mirror: Arc<Mirror>,
     registry: Registry,
     traffic: Traffic,
     /// Its log, if that has records.
@@ -48,19 +51,18 @@ pub struct Opened {
 pub struct Engine {
     pub shared: Arc<Shared>,
     pub router: Router,
+    pub mirror: Arc<Mirror>,
+    /// Cancelling it ends the uplink, and it is cancelled if either thread ends.
+    pub stopped: CancellationToken,
     writer: JoinHandle<anyhow::Result<()>>,
     uplink: JoinHandle<()>,
     _seeding: JoinSet<()>,
 }
 
 impl Setting {
-    /// Finds the time and the rules, and recovers the log. The site's metrics are added to `registry`.
-    pub fn open(
-        self: &Arc<Self>,
-        mut registry: Registry,
-        pairing: Option<Pairing>,
-    ) -> anyhow::Result<Opened> {
-        let (args, began) = (&self.args, Instant::now());
+    /// Finds the time and the rules, and recovers the log.
+    pub fn open(self: &Arc<Self>, pairing: Pairing) -> anyhow::Result<Opened> {
+        let (args, began, mut registry) = (&self.args, Instant::now(), self.pair_gauges.registry());
         let cannot_open = || args.cannot_open();
         let (traffic, metrics) = (Traffic::register(&mut registry), Metrics::register(&mut registry));
         let state = StateFile::open(&args.data.join(STATE_FILE)).with_context(cannot_open)?;
@@ -71,10 +73,11 @@ impl Setting {
         let (clock, running) = self
             .runtime
             .block_on(join(clock::find_time(guess, askers()), seed::running_rules(&seeders, &rules)));
-        let (is_reseeded, mirror) = (running.is_some(), pairing.as_ref().map(|it| it.mirror.clone()));
+        let (is_reseeded, mirror) = (running.is_some(), pairing.mirror.clone());
         let (rules, machine) = (running.unwrap_or(rules), Arc::new(safezone_net::machine_now));
-        let mut writer = Writer::open(&args.data, rules, args.retention(), metrics, machine, clock, pairing)
-            .with_context(cannot_open)?;
+        let mut writer =
+            Writer::open(&args.data, rules, args.retention(), metrics, machine, clock, Some(pairing))
+                .with_context(cannot_open)?;
         let shared = Arc::clone(&writer.shared);
         let has_records = lock(&shared.core).sequencer.position() > 0;
         // A copy of a directory that has no records is a new site like any other.
@@ -96,15 +99,18 @@ impl Setting {
         log: Option<LogId>,
     ) -> Vec<Dialer> {
         let hello = self.args.hello(url, incarnation, log);
-        let dialer =
-            |address| Dialer::new(&self.security, address, hello.clone(), traffic).noting(&self.membership);
-        self.args.coordinators.iter().map(dialer).collect()
+        let dialer = |(address, early)| {
+            Dialer::new(&self.security, address, hello.clone(), traffic)
+                .noting(&self.membership)
+                .taking(early)
+        };
+        self.args.coordinators.iter().zip(&self.early_dials).map(dialer).collect()
     }
 }
 
 impl Opened {
-    /// Starts the threads. Cancelling `stopped` ends the uplink, and it is cancelled if either thread ends.
-    pub fn start(self, url: &str, stopped: CancellationToken) -> anyhow::Result<Engine> {
+    /// Starts the threads.
+    pub fn start(self, url: &str) -> anyhow::Result<Engine> {
         let Self { site, writer, mirror, registry, traffic, log, seeding, began } = self;
         let (args, shared) = (&site.args, Arc::clone(&writer.shared));
         let recovery_ms = u64::try_from(began.elapsed().as_millis()).unwrap_or(u64::MAX);
@@ -113,9 +119,11 @@ impl Opened {
         let router =
             http::router(Arc::clone(&shared), &args.data, &site.security, registry, limits, membership);
         let runtime = Builder::new_current_thread().enable_all().build()?;
+        let stopped = CancellationToken::new();
         let writer = spawn("writer", &stopped, || writer.run())?;
-        let (for_uplink, url) = (Arc::clone(&shared), url.to_owned());
-        let uplink = spawn("uplink", &stopped.clone(), move || {
+        let (own, url) = ((Arc::clone(&shared), mirror.clone(), stopped.clone()), url.to_owned());
+        let uplink = spawn("uplink", &stopped, move || {
+            let (for_uplink, mirror, stopped) = own;
             let dialers = |incarnation| site.dialers(&traffic, &url, Some(incarnation), log);
             runtime.block_on(stopped.run_until_cancelled(uplink::run(
                 for_uplink,
@@ -125,7 +133,7 @@ impl Opened {
             )));
             runtime.shutdown_background();
         })?;
-        Ok(Engine { shared, router, writer, uplink, _seeding: seeding })
+        Ok(Engine { shared, router, mirror, stopped, writer, uplink, _seeding: seeding })
     }
 }
 

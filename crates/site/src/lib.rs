@@ -30,6 +30,7 @@ mod metrics;
 mod mirror;
 mod owner;
 mod pair;
+mod port;
 mod query;
 mod recovery;
 mod rejections;

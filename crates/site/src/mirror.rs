@@ -1,7 +1,7 @@
 //! Where the active member of a pair waits for its partner.
 //!
 //! The writer shows each change of the disk here, and the `pair`'s feed carries it over. Acknowledgements and seals wait
-//! while the partner is in the set, or is about to be. One mirror serves one engine.
+//! while the partner is in the set, or is about to be. One mirror serves one engine, and a lone site's waits for nobody.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,8 +16,6 @@ use crate::state::State;
 
 #[derive(Debug)]
 pub struct Mirror {
-    /// The generation in which this member became active.
-    pub tenure: Epoch,
     inner: Mutex<Inner>,
     /// Wakes the feed.
     shown: Condvar,
@@ -28,6 +26,8 @@ pub struct Mirror {
 
 #[derive(Debug, Default)]
 struct Inner {
+    /// The generation in which this member became active, or 0 at a lone site.
+    tenure: Epoch,
     shown: Shown,
     /// The partner has the log and the state as of this version…
     durable: u64,
@@ -113,6 +113,10 @@ impl Mirror {
         if inner.has_ended || inner.needs_partner() { inner.promised } else { Tick(u64::MAX) }
     }
 
+    pub fn tenure(&self) -> Epoch {
+        lock(&self.inner).tenure
+    }
+
     pub fn has_ended(&self) -> bool {
         lock(&self.inner).has_ended
     }
@@ -131,9 +135,15 @@ impl Mirror {
 /// For the pair.
 impl Mirror {
     pub fn new(tenure: Epoch, is_awaited: bool, position: u64) -> Self {
-        let inner = Inner { is_awaited, shown: Shown { position, ..Shown::default() }, ..Inner::default() };
+        let inner =
+            Inner { tenure, is_awaited, shown: Shown { position, ..Shown::default() }, ..Inner::default() };
         let (shown, copied, is_unheard) = Default::default();
-        Self { tenure, inner: Mutex::new(inner), shown, copied, is_unheard }
+        Self { inner: Mutex::new(inner), shown, copied, is_unheard }
+    }
+
+    /// A lone site has become a member, or the reverse.
+    pub fn set_tenure(&self, tenure: Epoch) {
+        lock(&self.inner).tenure = tenure;
     }
 
     pub fn set_awaited(&self, is_awaited: bool) {

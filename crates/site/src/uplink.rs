@@ -59,7 +59,7 @@ enum Seed {
 struct Uplink {
     shared: Arc<Shared>,
     site: Site,
-    mirror: Option<Arc<Mirror>>,
+    mirror: Arc<Mirror>,
     /// For each coordinator, the way into its link while that is up.
     outboxes: Vec<Option<mpsc::Sender<FromSite>>>,
     /// The newest rules, which may not be running yet.
@@ -74,11 +74,10 @@ struct Uplink {
 /// Runs until it is dropped. `dialers` makes one for each coordinator, in their order, for an incarnation.
 pub async fn run(
     shared: Arc<Shared>,
-    mirror: Option<Arc<Mirror>>,
+    mirror: Arc<Mirror>,
     membership: &Membership,
     dialers: impl Fn(u64) -> Vec<Dialer>,
 ) {
-    let tenure = mirror.as_ref().map(|mirror| mirror.tenure).unwrap_or_default();
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
@@ -90,7 +89,7 @@ pub async fn run(
             shared: Arc::clone(&shared),
             rules: Arc::clone(&boot.rules),
             seed: if boot.edition.is_none() { Seed::Unchecked } else { Seed::Checked },
-            site: Site::new(boot).with_workers(WORKERS).with_tenure(tenure),
+            site: Site::new(boot).with_workers(WORKERS),
             mirror: mirror.clone(),
             outboxes: vec![None; links.len()],
             filler: None,
@@ -138,6 +137,7 @@ fn list_sources(shared: &Shared, now: Now, lookup: &Lookup) -> Option<Found> {
 impl Uplink {
     /// Does all that is due, and says how long nothing will be; or nothing, if the sequencer has been replaced.
     fn turn(&mut self, event: Option<(CoordinatorId, Event)>) -> Option<Duration> {
+        self.site.set_tenure(self.mirror.tenure());
         // Seals come first, so that a message is answered from the newest ticks.
         let (now, horizon) = loop {
             let mut core = lock(&self.shared.core);
@@ -145,7 +145,7 @@ impl Uplink {
                 return None;
             }
             let now = core.now();
-            self.mirror.iter().for_each(|mirror| core.sequencer.handle_promise(mirror.sealable()));
+            core.sequencer.handle_promise(self.mirror.sealable());
             let wants_groups =
                 |rule: &_, tick| self.site.wants_groups(rule, tick) || self.queries.wants_groups(rule, tick);
             let sealed = match seal_aside(core, |core| &mut core.sequencer, now, wants_groups) {
@@ -164,7 +164,7 @@ impl Uplink {
             self.site.handle_timeout(now);
             self.flush();
         }
-        self.mirror.iter().for_each(|mirror| mirror.set_unheard(self.site.is_unheard()));
+        self.mirror.set_unheard(self.site.is_unheard());
         let timeout_in_ms =
             self.site.poll_timeout().map_or(u64::MAX, |due| due.saturating_sub(now.steady_ms));
         Some(Duration::from_millis(horizon.next_seal_in_ms(now).min(timeout_in_ms).max(1)))

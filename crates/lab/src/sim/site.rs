@@ -267,8 +267,8 @@ impl SiteHost {
             edition: log.edition,
             witnessed: log.witnessed,
             rules,
-        })
-        .with_tenure(service.map(|service| service.tenure).unwrap_or_default());
+        });
+        machine.set_tenure(service.map(|service| service.tenure).unwrap_or_default());
         self.started_ms = outside.agenda.now_ms;
         match self.log.unheard_start {
             None => self.log.unheard_start = Some(Start { tick, position }),

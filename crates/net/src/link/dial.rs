@@ -1,12 +1,13 @@
 //! The end of a link that calls.
 
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use safezone_protocol::Edition;
 use safezone_protocol::wire::{MAX_MESSAGE_BYTES, Message};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use super::frame::Frames;
@@ -90,8 +91,26 @@ impl Membership {
     }
 }
 
+type Handshakes = oneshot::Receiver<Result<Secured, LinkError>>;
+
+/// A connection to a coordinator that is begun before there is a hello to say on it. Its clones share that.
+#[derive(Clone, Default)]
+pub struct EarlyDial(Arc<Mutex<Option<Handshakes>>>);
+
+impl std::fmt::Debug for EarlyDial {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("EarlyDial")
+    }
+}
+
+impl EarlyDial {
+    fn take(&self) -> Option<Handshakes> {
+        self.0.lock().expect("nothing panics with it locked").take()
+    }
+}
+
 /// Makes links to one coordinator.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Dialer {
     security: Security,
     address: String,
@@ -100,6 +119,7 @@ pub struct Dialer {
     must_pause: bool,
     membership: Membership,
     edition: watch::Receiver<Option<Edition>>,
+    early: EarlyDial,
 }
 
 impl Dialer {
@@ -113,6 +133,7 @@ impl Dialer {
             must_pause: false,
             membership: Membership::default(),
             edition: watch::channel(None).1,
+            early: EarlyDial::default(),
         }
     }
 
@@ -124,6 +145,26 @@ impl Dialer {
     /// Has each hello name the edition that its site follows then.
     pub fn naming(self, edition: watch::Receiver<Option<Edition>>) -> Self {
         Self { edition, ..self }
+    }
+
+    /// Has it use that connection, whenever there is one.
+    pub fn taking(self, early: &EarlyDial) -> Self {
+        Self { early: early.clone(), ..self }
+    }
+
+    /// Begins the handshakes of a connection, unless `early` has one. It is closed if it is not taken while the other end
+    /// still waits for a hello.
+    pub fn dial_early(&self, early: &EarlyDial) {
+        let mut slot = early.0.lock().expect("nothing panics with it locked");
+        if slot.is_none() {
+            let ((secured, taken), dialer, early) = (oneshot::channel(), self.clone(), early.clone());
+            *slot = Some(taken);
+            tokio::spawn(async move { secured.send(dialer.secure().await).is_ok() });
+            tokio::spawn(async move {
+                sleep(GREETING_TIMEOUT / 2).await;
+                early.take();
+            });
+        }
     }
 
     /// Dials until a link is up. An attempt comes after a pause, unless it is the first or the last timed out.
@@ -152,14 +193,16 @@ impl Dialer {
 
     /// Dials once.
     pub async fn try_connect<Out: Message, In: Message>(&self) -> Result<Link<Out, In>, LinkError> {
-        let tcp = self.dial().await?;
-        timeout(GREETING_TIMEOUT, self.greet(tcp)).await?
+        let secured = match self.early.take() {
+            Some(early) => early.await.map_err(|_| LinkError::Closed)??,
+            None => self.secure().await?,
+        };
+        timeout(GREETING_TIMEOUT, self.greet(secured)).await?
     }
 
     /// Dials once, for a member of a pair. `max_bytes` bounds each message that the coordinator sends.
     pub async fn open<Out, In>(&self, max_bytes: usize) -> Result<Channel<Out, In>, LinkError> {
-        let secured = async { Ok(self.security.connect_link(self.dial().await?).await?) };
-        self.open_on(secured, max_bytes).await
+        self.open_on(self.secure(), max_bytes).await
     }
 
     /// The same where the other end is its partner, and must show a certificate of their site.
@@ -187,7 +230,7 @@ impl Dialer {
     /// Asks once for the text of the running rules, which a site need not be a member for. `None` if they have this digest.
     pub async fn ask_for_rules(&self, digest: u64) -> Result<Option<String>, LinkError> {
         let ask = async {
-            let (stream, _) = self.security.connect_link(self.dial().await?).await?;
+            let (stream, _) = self.secure().await?;
             let mut frames = Frames::new(stream);
             frames
                 .writer
@@ -212,8 +255,15 @@ impl Dialer {
         Ok(tcp)
     }
 
-    async fn greet<Out: Message, In: Message>(&self, tcp: TcpStream) -> Result<Link<Out, In>, LinkError> {
-        let (stream, certified) = self.security.connect_link(tcp).await?;
+    async fn secure(&self) -> Result<Secured, LinkError> {
+        let tcp = self.dial().await?;
+        Ok(timeout(GREETING_TIMEOUT, self.security.connect_link(tcp)).await??)
+    }
+
+    async fn greet<Out: Message, In: Message>(
+        &self,
+        (stream, certified): Secured,
+    ) -> Result<Link<Out, In>, LinkError> {
         let mut frames = Frames::new(stream);
         if self.hello.role == Role::Site {
             frames.writer.flow = self.traffic.sent.clone();

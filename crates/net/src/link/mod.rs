@@ -16,7 +16,7 @@ use std::time::Duration;
 
 pub use channel::{Channel, ChannelReceiver, ChannelSender};
 pub use connection::{Arrived, Link, Receiver, Sender};
-pub use dial::{Dialer, Membership};
+pub use dial::{Dialer, EarlyDial, Membership};
 pub use greeting::{Hello, Role};
 pub use listen::{Incoming, Listener};
 use safezone_protocol::wire::WireError;

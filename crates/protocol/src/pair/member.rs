@@ -105,7 +105,7 @@ impl Member {
         });
     }
 
-    /// Whether the partner cannot write its log.
+    /// Whether the partner cannot write its log, or is about to stop.
     pub fn set_partner_failing(&mut self, is_failing: bool) {
         self.is_partner_failing = is_failing;
     }

@@ -189,6 +189,13 @@ pub struct Word {
     pub is_leaving: bool,
 }
 
+impl Word {
+    /// Whether it is in sync and does not serve, so that it would take over if it were given the lead.
+    pub fn is_successor(self) -> bool {
+        self.saved.is_in_sync() && !matches!(self.role, Role::Active(_))
+    }
+}
+
 /// What a member wants of the leader. A change is made only to the very set in its [`Word`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Wish {

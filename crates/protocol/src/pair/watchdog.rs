@@ -23,16 +23,20 @@ const START_MS: u64 = 1_000;
 
 const _: () = assert!(SILENCE_MS + DEFERENCE_MS + 2 * PATIENCE_MS < CUT_DEADLINE_MS);
 
-/// What an active member knows to be wrong with itself.
+/// What a member says of itself that bears on which of them should be active.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Health {
-    /// Nothing.
+    /// It has nothing to say.
     #[default]
     Sound,
     /// No leader answers it. There may be none.
     Unheard,
     /// Its disk hangs or takes no batches.
     DiskFailing,
+    /// It has been told to stop, and serves until its partner has been given the lead.
+    Stopping,
+    /// It has been given the lead, and waits for a partner that is stopping to finish.
+    Chosen,
 }
 
 /// From a member to its partner.
@@ -75,6 +79,11 @@ impl Watchdog {
         member.handle_partner(beat.word);
     }
 
+    /// What the partner last said of itself on the link that is up.
+    pub fn partner_health(&self) -> Health {
+        self.partner_health
+    }
+
     /// The link has gone down, or has been closed.
     pub fn handle_link_down(&mut self, now_ms: u64, member: &mut Member) {
         member.handle_link_down();
@@ -108,7 +117,7 @@ impl Watchdog {
         if self.waited_ms.take_if(|due_ms| *due_ms <= now_ms).is_some() {
             member.handle_waited();
         }
-        member.set_partner_failing(self.partner_health == Health::DiskFailing);
+        member.set_partner_failing(matches!(self.partner_health, Health::DiskFailing | Health::Stopping));
         self.silent_ms.is_some_and(|due_ms| due_ms <= now_ms)
     }
 

@@ -203,11 +203,12 @@ impl Site {
         self
     }
 
-    /// Makes it the active member of a pair, which it became in this generation.
-    #[must_use]
-    pub fn with_tenure(mut self, tenure: Epoch) -> Self {
-        self.process.tenure = tenure;
-        self
+    /// Makes it the active member of a pair, which it became in this generation, or with 0 a lone site. The leader is told of
+    /// a change at the next beat.
+    pub fn set_tenure(&mut self, tenure: Epoch) {
+        if std::mem::replace(&mut self.process.tenure, tenure) != tenure {
+            self.next_due = Tick(0);
+        }
     }
 
     /// Whether it has no link, or has had to repeat a report that still awaits its acknowledgement.

@@ -218,7 +218,8 @@ impl Log {
     fn create(&mut self, first: Place, rules: &Arc<RuleSet>) -> io::Result<Open> {
         let segment = Segment::new(&self.dir, first);
         let file = File::create(&segment.path).inspect_err(|_| self.spoiled = Some(segment.clone()))?;
-        Header::of(rules).put_numbered(&mut self.buffer, self.mirror.as_ref().map_or(0, |_| rand::random()));
+        let is_paired = self.mirror.as_ref().is_some_and(|mirror| mirror.tenure().0 > 0);
+        Header::of(rules).put_numbered(&mut self.buffer, if is_paired { rand::random() } else { 0 });
         Ok(Open { file, segment, rules: Arc::clone(rules) })
     }
 

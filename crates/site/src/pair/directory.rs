@@ -1,4 +1,4 @@
-//! A member's data directory, while no engine has it open.
+//! A member's data directory, apart from what an engine does with it.
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -58,13 +58,14 @@ pub struct Opened {
     pub may_have_holes: bool,
 }
 
-/// A directory that is a copy, or is damaged, [leaves the set](Saved::disowned).
-pub fn open(args: &SiteArgs, member: MemberId) -> anyhow::Result<Opened> {
+/// A directory that is a copy, or is damaged, [leaves the set](Saved::disowned). One that a lone site `is_serving` may get a
+/// batch at any moment.
+pub fn open(args: &SiteArgs, member: MemberId, is_serving: bool) -> anyhow::Result<Opened> {
     let data = &args.data;
     files::create_dir(&data.join(LOG_DIR))?;
     let ((acknowledged, position), birth) = (ends(data)?, Birth::of_state(data)?);
     owner::claim(data, &args.name, position > 0)?;
-    let fresh = Saved::new(Disk { member, id: rand::random() }, position > 0);
+    let fresh = Saved::new(Disk { member, id: rand::random() }, position > 0 || is_serving);
     let mut kept = Slots::open(&data.join(FILE), || Kept { saved: fresh, birth: None })?;
     let saved = kept.get().saved;
     // It has taken records as a lone site since a start that found no partner.
@@ -86,6 +87,10 @@ pub fn open(args: &SiteArgs, member: MemberId) -> anyhow::Result<Opened> {
     }
     let may_have_holes = is_damaged || (saved.is_alone() && saved.set != Some(InSyncSet::first(saved.disk)));
     let saved = if is_copy || is_damaged { saved.disowned(rand::random()) } else { saved };
+    ensure!(
+        !is_serving || saved.is_alone(),
+        "its state's file has been replaced while it runs; restart this site"
+    );
     kept.save(|kept| *kept = Kept { saved, birth: Some(birth) })?;
     Ok(Opened { kept, position, acknowledged, may_have_holes })
 }

@@ -6,6 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use safezone_protocol::Epoch;
 use safezone_protocol::pair::{
     Announcement, Beat, Feed, Health, InSyncSet, Member, Output, Role, ToMember, Watchdog,
 };
@@ -22,7 +23,7 @@ use super::mending::Mender;
 use super::message::Message;
 use super::service::{Service, Start};
 use super::{directory, feed, follower};
-use crate::engine::Setting;
+use crate::engine::{Engine, Setting};
 use crate::lock;
 use crate::mirror::Mirror;
 use crate::state::Slots;
@@ -54,7 +55,7 @@ pub struct Driver {
     events: Events,
     asks: Vec<Asks>,
     kept: Slots<Kept>,
-    mender: Arc<Mender>,
+    pub mender: Arc<Mender>,
     member: Member,
     watchdog: Watchdog,
     /// What each coordinator that is linked has last announced.
@@ -66,6 +67,10 @@ pub struct Driver {
     is_feed_due: bool,
     is_awaited: bool,
     service: Option<Service>,
+    /// The engine that this process had as a lone site, until it is the service.
+    lone: Option<Engine>,
+    /// Whether an announcement that ends a clean stop is being kept from the member. See [`Self::hear_store`].
+    is_succession_due: bool,
     head_start: Option<HeadStart>,
     stop_by: Option<Instant>,
 }
@@ -90,7 +95,6 @@ impl Driver {
             front.standby.clone(),
             may_have_holes,
         ));
-        site.runtime.spawn(mender.clone().watch());
         Self {
             announcements: vec![None; site.args.coordinators.len()],
             member: Member::new(kept.get().saved, position, rand::random()).with_acknowledged(acknowledged),
@@ -108,30 +112,56 @@ impl Driver {
             is_feed_due: false,
             is_awaited: false,
             service: None,
+            lone: None,
+            is_succession_due: false,
             head_start: None,
             stop_by: None,
         }
     }
 
-    /// Runs until it has been told to stop and has handed over, or its engine or its disk has failed.
-    pub fn run(mut self, inbox: &Receiver<Event>) -> anyhow::Result<()> {
+    /// Runs until it has been told to stop and has handed over, or its engine or its disk has failed. Once it is no longer wanted
+    /// and needs no partner, it gives its engine instead.
+    pub fn run(
+        mut self,
+        inbox: &Receiver<Event>,
+        lone: Option<Engine>,
+        is_wanted: impl Fn() -> bool,
+    ) -> anyhow::Result<Option<Engine>> {
+        self.lone = lone;
+        if self.lone.is_some() {
+            // It is serving already, so it has nothing to wait for.
+            self.member.handle_waited();
+        }
         let mut run = || {
             while self.step()? {
+                if !is_wanted() && self.may_leave_its_pair() {
+                    return self.service.take().expect("it is serving").release();
+                }
                 let pause =
                     Duration::from_millis(self.watchdog.poll_timeout(now_ms()).saturating_sub(now_ms()));
                 let first = inbox.recv_timeout(pause);
                 anyhow::ensure!(!matches!(first, Err(RecvTimeoutError::Disconnected)));
                 first.into_iter().chain(inbox.try_iter()).try_for_each(|event| self.take(event))?;
             }
-            Ok(())
+            Ok(None)
         };
         let outcome = run();
-        let outcome = outcome.and(self.stop_serving()).and(self.close_link());
+        if let Ok(Some(engine)) = &outcome {
+            engine.mirror.set_tenure(Epoch(0));
+            return outcome;
+        }
+        let outcome = outcome.and(self.stop_serving()).and(self.close_link()).map(|()| None);
         // What has been forwarded still gets its answer.
         if !matches!(*self.front.route.borrow(), Route::Partner(_)) {
             self.front.route.send_replace(Route::Hold(Instant::now() - HOLD));
         }
         outcome
+    }
+
+    /// A member that is alone in its set, and feeds nobody, does just what a lone site does.
+    fn may_leave_its_pair(&self) -> bool {
+        let is_serving = self.stop_by.is_none() && self.service.as_ref().and_then(Service::way_in).is_some();
+        is_serving && self.link.is_none() && self.member.word().saved.is_alone()
     }
 
     fn take(&mut self, event: Event) -> anyhow::Result<()> {
@@ -161,12 +191,7 @@ impl Driver {
             }
             Event::Coordinator(nth, message) => {
                 self.announcements[nth] = message.and_then(ToMember::announcement);
-                // Some copies of the store may lag.
-                let age = |it: &&Announcement| (it.era, it.set.map(|set| set.generation));
-                match self.announcements.iter().flatten().max_by_key(age) {
-                    Some(latest) => self.member.handle_announcement(*latest),
-                    None => self.member.handle_cut_off(),
-                }
+                self.hear_store();
             }
             Event::Stop => self.stop_by = Some(Instant::now() + HANDOVER),
             Event::Connected(..)
@@ -178,16 +203,47 @@ impl Driver {
         self.carry_out()
     }
 
+    /// A member that is told to stop serves until its partner has been given the lead, so input waits for no coordinator. Both
+    /// put off that news until the engine has finished. To a [`Member`] it is a message that was slow, which is always safe.
+    fn hear_store(&mut self) {
+        // Some copies of the store may lag.
+        let age = |it: &Announcement| (it.era, it.set.map(|set| set.generation));
+        let latest = self.announcements.iter().flatten().copied().max_by_key(age);
+        let tenure = |set: Option<InSyncSet>| set.map(|set| set.tenure);
+        let is_stopping = self.stop_by.is_some() && self.service.is_some() && self.member.partner().is_some();
+        self.is_succession_due = (is_stopping || self.watchdog.partner_health() == Health::Stopping)
+            && tenure(latest.and_then(|it| it.set)) > tenure(self.member.word().saved.set);
+        match latest {
+            _ if self.is_succession_due => {}
+            Some(latest) => self.member.handle_announcement(latest),
+            None => self.member.handle_cut_off(),
+        }
+    }
+
+    fn health(&self) -> Health {
+        match self.service.as_ref().map(Service::health) {
+            Some(Health::DiskFailing) => Health::DiskFailing,
+            Some(_) if self.stop_by.is_some() => Health::Stopping,
+            Some(health) => health,
+            None if self.is_succession_due => Health::Chosen,
+            None => Health::Sound,
+        }
+    }
+
     /// Does what is due. False once the process is to end.
     fn step(&mut self) -> anyhow::Result<bool> {
         self.note_position();
+        if self.is_succession_due {
+            self.hear_store();
+            self.carry_out()?;
+        }
         if self.watchdog.step(now_ms(), &mut self.member) {
             self.carry_out()?;
             self.lose_link(&anyhow!("the partner has fallen silent"))?;
         }
         let goes_on = self.hand_over();
         self.carry_out()?;
-        let health = self.service.as_ref().map_or(Health::Sound, Service::health);
+        let health = self.health();
         if let Some((link, beat)) =
             self.link.as_ref().zip(self.watchdog.poll_beat(now_ms(), &self.member, health))
         {
@@ -219,9 +275,9 @@ impl Driver {
         match &self.service {
             Some(service) if service.has_ended() => self.member.leave(),
             Some(service) => {
-                let has_standby = own.saved.set.is_some_and(|set| set.standby.is_some());
+                let is_chosen = self.is_succession_due || self.watchdog.partner_health() == Health::Chosen;
                 let is_level = own.role == Role::Active(Feed::Level);
-                if partner.is_none() || (has_standby && is_level) || !has_time {
+                if partner.is_none() || is_chosen || !has_time {
                     service.finish();
                 }
                 // An engine that waits for a lost partner cannot finish.
@@ -274,14 +330,18 @@ impl Driver {
     }
 
     fn serve(&mut self, set: InSyncSet) -> std::io::Result<()> {
-        let Progress { position, promised, .. } = lock(&self.front.standby.progress).clone();
-        let (url, registry, head_start) =
-            (self.url.clone(), self.front.standby.registry(), self.head_start.take());
-        let (mirror, start) = (
-            Mirror::new(set.tenure, self.is_awaited, position),
-            Start { set, url, registry, promised, head_start, mender: self.mender.clone() },
-        );
-        self.service = Some(Service::start(self.site.clone(), mirror, start, self.events.clone())?);
+        let (site, runtime, events) = (self.site.clone(), self.site.runtime.clone(), self.events.clone());
+        let service = if let Some(engine) = self.lone.take() {
+            engine.mirror.set_tenure(set.tenure);
+            Service::start(runtime, engine.mirror.clone(), || Ok(engine), events)
+        } else {
+            let Progress { position, promised, .. } = lock(&self.front.standby.progress).clone();
+            let (url, head_start) = (self.url.clone(), self.head_start.take());
+            let start = Start { set, url, promised, head_start, mender: self.mender.clone() };
+            let mirror = Arc::new(Mirror::new(set.tenure, self.is_awaited, position));
+            Service::start(runtime, mirror.clone(), move || start.recover(&site, mirror), events)
+        };
+        self.service = Some(service?);
         Ok(())
     }
 

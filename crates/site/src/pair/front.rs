@@ -63,7 +63,13 @@ impl Front {
     pub fn new(site: &Arc<Setting>, partner: Arc<Partner>) -> Self {
         let (route, room) =
             (watch::Sender::new(Route::Hold(Instant::now())), Room::new(site.args.limits().max_bytes));
-        Self { site: site.clone(), route, partner, standby: Arc::new(StandbyApi::new(&site.args.data)), room }
+        Self {
+            site: site.clone(),
+            route,
+            partner,
+            standby: Arc::new(StandbyApi::new(&site.args.data, &site.pair_gauges)),
+            room,
+        }
     }
 
     pub fn router(self: &Arc<Self>) -> Router {

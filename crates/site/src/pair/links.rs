@@ -3,16 +3,16 @@
 use std::sync::{Arc, mpsc as blocking};
 use std::time::Duration;
 
-use anyhow::Context;
 use prometheus_client::registry::Registry;
-use safezone_net::link::{Channel, Dialer, Hello, Incoming, LinkError, Listener, Role, Traffic};
-use safezone_protocol::pair::{Ask, Beat, MemberId, ToMember};
+use safezone_net::link::{Channel, Dialer, EarlyDial, Hello, Incoming, LinkError, Listener, Role, Traffic};
+use safezone_protocol::pair::{Ask, Beat, MemberId, ToMember, Wish};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::driver::{Event, Events};
+use super::flags::Flags;
 use super::front::Front;
 use super::message::Message;
 use super::{forward, mending};
@@ -50,34 +50,42 @@ pub struct Connections {
     pub partner: Arc<Partner>,
 }
 
+/// The site's own metrics of traffic are those of its reports.
+pub fn uncounted() -> Traffic {
+    Traffic::register(&mut Registry::default())
+}
+
 impl Connections {
-    pub fn new(site: &Arc<Setting>, member: MemberId, url: &str) -> anyhow::Result<Self> {
-        let hello = Hello { member: Some(member), ..site.args.hello(url, None, None) };
-        // The site's own metrics of traffic are those of its reports.
-        let traffic = Traffic::register(&mut Registry::default());
-        let address = site.args.pair.partner.as_ref().context("--member needs --partner")?;
-        let dialer = Dialer::new(&site.security, address, hello.clone(), &traffic);
+    pub fn new(site: &Arc<Setting>, flags: &Flags, url: &str) -> Self {
+        let hello = Hello { member: Some(flags.member), ..site.args.hello(url, None, None) };
+        let traffic = uncounted();
+        let dialer = Dialer::new(&site.security, &flags.partner, hello.clone(), &traffic);
         let partner = Arc::new(Partner { dialer, max_bytes: site.args.limits().max_bytes + SPARE_BYTES });
-        Ok(Self { site: site.clone(), hello, traffic, partner })
+        Self { site: site.clone(), hello, traffic, partner }
     }
 
-    /// Listens and dials from now on. The result has an outbox for each coordinator, which drops what finds no link.
-    pub fn start(self, events: &Events, front: &Arc<Front>, parsers: Handle) -> anyhow::Result<Vec<Asks>> {
+    /// Listens and dials for as long as the `tasks` last. The result has an outbox for each coordinator, which drops what finds no link.
+    pub fn start(
+        self,
+        mut listener: Listener,
+        events: &Events,
+        front: &Arc<Front>,
+        parsers: Handle,
+        tasks: &mut JoinSet<()>,
+    ) -> Vec<Asks> {
         let Self { site, hello, traffic, partner } = self;
-        let address = site.args.pair.pair_listen.context("--member needs --pair-listen")?;
-        let mut listener = Listener::bind(address, &site.security, &traffic)?;
         let mut asks = Vec::new();
         for (nth, address) in site.args.coordinators.iter().enumerate() {
             let dialer = Dialer::new(&site.security, address, hello.clone(), &traffic);
             let (outbox, due) = mpsc::channel(MAX_WAITING_ASKS);
-            site.runtime.spawn(keep_coordinator(nth, dialer, due, events.clone()));
+            tasks.spawn(keep_coordinator(nth, dialer, site.early_dials[nth].clone(), due, events.clone()));
             asks.push(outbox);
         }
         if hello.member == Some(MemberId::A) {
-            site.runtime.spawn(keep_partner(partner.clone(), events.clone()));
+            tasks.spawn(keep_partner(partner.clone(), events.clone()));
         }
         let (events, front) = (events.clone(), front.clone());
-        site.runtime.spawn(async move {
+        tasks.spawn(async move {
             loop {
                 let incoming = listener.accept().await;
                 parsers.spawn(greet(
@@ -89,7 +97,7 @@ impl Connections {
                 ));
             }
         });
-        Ok(asks)
+        asks
     }
 }
 
@@ -140,7 +148,13 @@ async fn keep_partner(partner: Arc<Partner>, events: Events) {
     }
 }
 
-async fn keep_coordinator(nth: usize, dialer: Dialer, mut asks: mpsc::Receiver<Ask>, events: Events) {
+async fn keep_coordinator(
+    nth: usize,
+    dialer: Dialer,
+    early: EarlyDial,
+    mut asks: mpsc::Receiver<Ask>,
+    events: Events,
+) {
     loop {
         if let Ok(Channel { mut sender, mut receiver }) =
             dialer.open::<Ask, ToMember>(MAX_ANNOUNCEMENT_BYTES).await
@@ -149,6 +163,10 @@ async fn keep_coordinator(nth: usize, dialer: Dialer, mut asks: mpsc::Receiver<A
             let sending = async {
                 while let Some(ask) = asks.recv().await {
                     sender.send(&ask).await?;
+                    // Its uplink's handshakes take as long as the leader's answer, so they go side by side.
+                    if ask.wish == Wish::Lead && ask.word.is_successor() {
+                        dialer.dial_early(&early);
+                    }
                 }
                 Ok::<_, LinkError>(())
             };

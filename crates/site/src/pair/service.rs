@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use prometheus_client::registry::Registry;
 use safezone_protocol::Tick;
 use safezone_protocol::pair::{Health, InSyncSet};
+use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -17,7 +17,7 @@ use super::driver::{Event, Events};
 use super::front::Own;
 use super::head_start::HeadStart;
 use super::mending::Mender;
-use crate::engine::Setting;
+use crate::engine::{Engine, Setting};
 use crate::lock;
 use crate::mirror::Mirror;
 use crate::shared::Shared;
@@ -29,14 +29,24 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(1);
 /// At a handover, input waits this long at most for the requests that are under way, and as long again for the last files.
 const DRAIN: Duration = Duration::from_millis(150);
 
-/// What a member brings to its spell.
+/// What a member brings to a spell that begins with a recovery.
 pub struct Start {
     pub set: InSyncSet,
     pub url: String,
-    pub registry: Registry,
     pub promised: Option<Tick>,
     pub head_start: Option<HeadStart>,
     pub mender: Arc<Mender>,
+}
+
+impl Start {
+    pub fn recover(self, site: &Arc<Setting>, mirror: Arc<Mirror>) -> anyhow::Result<Engine> {
+        let Self { set, url, promised, head_start, mender } = self;
+        site.runtime.block_on(mender.prepare());
+        let pairing = Pairing { mirror, head_start: head_start.and_then(HeadStart::take) };
+        directory::prepare_to_serve(&site.args.data, set, promised)
+            .with_context(|| site.args.cannot_open())?;
+        site.open(pairing)?.start(&url)
+    }
 }
 
 pub struct Service {
@@ -46,34 +56,40 @@ pub struct Service {
     abandoned: CancellationToken,
     /// Has the engine finish its requests, and then stop.
     finishing: CancellationToken,
+    /// Has the thread give the engine up, as it is.
+    released: CancellationToken,
     ended: CancellationToken,
-    thread: JoinHandle<anyhow::Result<()>>,
+    thread: JoinHandle<anyhow::Result<Option<Engine>>>,
 }
 
 impl Service {
-    /// Sends [`Event::Changed`] once it takes requests, and again once it has ended.
-    pub fn start(site: Arc<Setting>, mirror: Mirror, start: Start, events: Events) -> std::io::Result<Self> {
-        let (mirror, opened, requests) = (Arc::new(mirror), Arc::new(OnceLock::new()), TaskTracker::new());
-        let finishing = CancellationToken::new();
-        let own = (mirror.clone(), opened.clone(), requests.clone(), finishing.clone());
+    /// Runs the engine that `open` gives, which has that `mirror`. Sends [`Event::Changed`] once it takes requests, and again
+    /// once it has ended.
+    pub fn start(
+        runtime: Handle,
+        mirror: Arc<Mirror>,
+        open: impl FnOnce() -> anyhow::Result<Engine> + Send + 'static,
+        events: Events,
+    ) -> std::io::Result<Self> {
+        let (opened, requests) = (Arc::new(OnceLock::new()), TaskTracker::new());
+        let (finishing, released) = (CancellationToken::new(), CancellationToken::new());
+        let own = (mirror.clone(), opened.clone(), requests.clone(), finishing.clone(), released.clone());
         let serve = move |events: &Events| {
-            let (mirror, opened, requests, finishing) = own;
-            let Start { set, url, registry, promised, head_start, mender } = start;
-            site.runtime.block_on(mender.prepare());
-            let pairing =
-                Pairing { mirror: mirror.clone(), head_start: head_start.and_then(HeadStart::take) };
-            directory::prepare_to_serve(&site.args.data, set, promised)
-                .with_context(|| site.args.cannot_open())?;
-            let stopped = CancellationToken::new();
-            let engine = site.open(registry, Some(pairing))?.start(&url, stopped.clone())?;
+            let (mirror, opened, requests, finishing, released) = own;
+            let engine = open()?;
             opened.get_or_init(|| (engine.shared.clone(), engine.router.clone()));
             let _ = events.send(Event::Changed);
-            site.runtime.block_on(stopped.run_until_cancelled(async {
+            let finished = engine.stopped.run_until_cancelled(async {
                 finishing.cancelled().await;
                 requests.close();
                 let _ = tokio::time::timeout(DRAIN, requests.wait()).await;
-            }));
-            engine.stop().map(|()| mirror.drain(DRAIN))
+            });
+            if runtime.block_on(released.run_until_cancelled(finished)).is_none() {
+                return Ok(Some(engine));
+            }
+            engine.stop()?;
+            mirror.drain(DRAIN);
+            Ok(None)
         };
         let ended = CancellationToken::new();
         let on_return = ended.clone().drop_guard();
@@ -89,6 +105,7 @@ impl Service {
             requests,
             abandoned: CancellationToken::new(),
             finishing,
+            released,
             ended,
             thread,
         })
@@ -136,6 +153,12 @@ impl Service {
         self.mirror.end();
         self.abandon_requests();
         self.finish();
+        self.thread.join().expect("an engine does not panic").map(drop)
+    }
+
+    /// Ends the spell, and gives the engine if that still runs.
+    pub fn release(self) -> anyhow::Result<Option<Engine>> {
+        self.released.cancel();
         self.thread.join().expect("an engine does not panic")
     }
 }

@@ -6,8 +6,6 @@ use std::sync::{Arc, Mutex};
 use axum::Router;
 use axum::extract::Request;
 use axum::routing::post;
-use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::Registry;
 use safezone_net::Security;
 use safezone_net::http::ApiError;
 use safezone_protocol::pair::{Feed, Role, Word};
@@ -15,6 +13,7 @@ use tokio::sync::Semaphore;
 
 use super::directory;
 use super::follower::Progress;
+use super::gauges::Gauges;
 use crate::audit::{Question, Testimony};
 use crate::http::audit::{self, Evidence};
 use crate::silent_keys::SilentKeysFile;
@@ -25,30 +24,18 @@ pub struct StandbyApi {
     pub progress: Arc<Mutex<Progress>>,
     /// This member's word and its partner's.
     words: Mutex<(Option<Word>, Option<Word>)>,
-    is_active: Gauge,
-    members_in_sync: Gauge,
+    gauges: Gauges,
 }
 
 impl StandbyApi {
-    pub fn new(data: &Path) -> Self {
-        let (progress, words, is_active, members_in_sync) = Default::default();
-        Self { data: data.into(), progress, words, is_active, members_in_sync }
+    pub fn new(data: &Path, gauges: &Gauges) -> Self {
+        let (progress, words) = Default::default();
+        Self { data: data.into(), progress, words, gauges: gauges.clone() }
     }
 
     pub fn show(&self, own: Word, partner: Option<Word>) {
         *lock(&self.words) = (Some(own), partner);
-        self.is_active.set(matches!(own.role, Role::Active(_)).into());
-        self.members_in_sync.set(own.saved.set.map_or(0, |set| 1 + i64::from(set.standby.is_some())));
-    }
-
-    /// A registry that has the pair's metrics.
-    pub fn registry(&self) -> Registry {
-        let mut registry = Registry::default();
-        let help = "Whether this member of a pair is the active one";
-        registry.register("safezone_site_pair_active", help, self.is_active.clone());
-        let help = "How many members hold every batch before it is acknowledged";
-        registry.register("safezone_site_pair_members_in_sync", help, self.members_in_sync.clone());
-        registry
+        self.gauges.show(Some(own));
     }
 
     pub fn router(self: &Arc<Self>, security: &Security) -> Router {
@@ -59,7 +46,7 @@ impl StandbyApi {
         let ready = move || api.is_standing_by().then_some(()).ok_or_else(|| api.trouble());
         security.require_auditor(Router::new().route("/v1/audit", post(audit))).merge(http::operations(
             security,
-            self.registry(),
+            self.gauges.registry(),
             ready,
         ))
     }

@@ -8,7 +8,10 @@ scp)
     target=${!#}
     machine=${target%%:*} path=${target#*:}
     [[ $path == /* ]] || path=/root/$path
-    cp "${@:1:$#-1}" "$MACHINES/${machine#root@}$path"
+    root=$MACHINES/${machine#root@}
+    # All machines share this one's ports.
+    [[ $1 != pair.flags ]] || sed -i -f "$root/run/addresses" "$1"
+    cp "${@:1:$#-1}" "$root$path"
     ;;
 ssh)
     export MACHINE=$MACHINES/${1#root@}
@@ -28,7 +31,7 @@ systemctl)
     shift
     [[ " $* " == *" $unit "* ]] || exit 0
     case $action in
-    start) ;;
+    start) flock -n "$MACHINE/run/lock" true || exit 0 ;;
     enable) exit 0 ;;
     restart | disable)
         [[ ! -e $MACHINE/run/pid ]] || kill "$(cat "$MACHINE/run/pid")"
@@ -43,11 +46,8 @@ systemctl)
     esac
     read -r program role _ < <(sed -n 's/^ExecStart=//p' "$MACHINE/lib/systemd/system/$unit.service")
     mapfile -t flags <"$MACHINE/run/flags"
-    if [[ -e $MACHINE/etc/safezone/pair.env ]]; then
-        # shellcheck disable=SC1090
-        source <(sed -f "$MACHINE/run/addresses" "$MACHINE/etc/safezone/pair.env")
-        read -ra pair <<<"$PAIR"
-        flags+=("${pair[@]}")
+    if [[ $(<"$MACHINE/lib/systemd/system/$unit.service") =~ --pair-file\ ([^ ]+) ]]; then
+        flags+=(--pair-file "$MACHINE${BASH_REMATCH[1]}")
     fi
     # The process holds this lock for as long as it lives, so taking it waits for the old one to end.
     exec 9>"$MACHINE/run/lock"

@@ -110,8 +110,10 @@ async fn the_guide_makes_a_pair_of_a_lone_site_replaces_a_member_and_makes_it_lo
     let mut stranger =
         fleet.cluster.group().spawn(stranger.stderr(fs::File::create(dir.join("stranger.log"))?))?;
 
-    let set_up = commands("Set up a pair")?;
+    let (set_up, pid) = (commands("Set up a pair")?, || fs::read(a.root(&machines).join("run/pid")));
+    let lone_pid = pid()?;
     machines.shell(&format!("set -e\n{set_up}"))?;
+    assert_eq!(pid()?, lone_pid, "it has been restarted");
     until_site(&machines, "b is in sync", |site| site["members"][1]["in_sync"] == true).await?;
     let is_refused =
         async || fs::read_to_string(dir.join("stranger.log")).ok()?.find("is not that of the site");

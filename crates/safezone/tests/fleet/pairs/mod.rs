@@ -1,5 +1,6 @@
 //! A site of two processes.
 
+mod changes;
 mod disks;
 mod rig;
 
