@@ -174,7 +174,21 @@ All of this was on the final code, in a development build, on three cores at idl
 | Formatting, clippy, and the checks of links and of planted bugs | They pass |
 
 The replay of all saved plans was stopped after eight minutes with no result. These were not run: the protocol's stories and its other integration tests, the rest of the suite, the fault scripts, `checks/pairs.py`, fresh seeds, a release build, members of two releases, and a real disk.
-The simulator has no damaged disks and does not tell a member what was acknowledged, so only the model and the real processes reach the new way to win. Nobody but its author has checked this change.
+The simulator has no damaged disks and does not tell a member what was acknowledged, so only the model and the real processes reach the new way to win.
+
+### A second reader's check
+
+A pair took 60 batches, and both members and the coordinator were killed. Each disk was then left alone or spoiled in one of eight ways: copied, a bad byte, an old copy, half its log cut off, its last write cut off, no log, and two mixtures. That makes 81 cases, and in about half of them each member started twice.
+
+| Outcome | Cases |
+|---|--:|
+| Every batch was kept, and `audit` matched at both members | 39 |
+| Neither disk had some batch. The pair kept the longer log, and in 4 of these it reported the loss | 38 |
+| The listed disk had lost exactly its last write, which a copy or a damaged disk had. This is the stated bias | 4 |
+| The pair stayed down | 0 |
+
+The losses that went unreported were of the last second before the kill, which neither the state's file nor the leader had noted yet. A lone site cannot see those either. Nothing needed mending.
+`checks/pairs.py` has two more faults for this, `lost-end` and its opposite, `lost-end-of-copy`. Six of them under load gave no complaint.
 
 ## A disk that is lost beside a restore
 
@@ -202,12 +216,54 @@ It has five more faults, which the author of the pair added: a full disk, damage
 Every record counted once, every cut was true, and `audit` matched at both members. After a single fault no status was UNCERTAIN, the crossing took at most 1.70 s, and input stopped for at most 1.05 s. A full disk stopped it for at most 0.26 s.
 
 The other four clean stops of an active member took 0.14 to 0.20 s. In the slow one, the new set came 0.62 s after the signal. A handover waits in turn for the requests, the writer, the last files and a commit, over a round trip of up to 160 ms there.
-Which of them was slow is not known. Asking for the lead as soon as the requests have ended would overlap the last three, and has not been tried.
+Which of them was slow is not known. The commit [has since been taken out of that wait](#a-clean-stop).
+
+## A clean stop
+
+A member that was told to stop finished its requests, and only then had its partner ask for the lead. So input waited for a round trip to the leader and a commit, on top of the work at the site.
+
+| Option | Outcome |
+|---|---|
+| Ask as soon as the requests have ended | Not built. Input would still wait for the whole round trip |
+| Ask at once, and take over as after a failure | Not built. Requests that are under way would have their connections closed, and the sources' last state would not be saved |
+| **Ask at once, and put off the news until the engine has finished** | Chosen. To the state machine that is a slow announcement, which the model covers, so no rule of safety changes |
+
+Over a round trip of 200 ms, a clean stop of the active member held up input for 0.43 s before and 0.13 s after, in one run each of a development build on a busy machine.
+With no leader, input used to stop for the whole 5 s that the member waits. It now flows until then, as `a_member_that_is_told_to_stop_takes_records_until_its_partner_has_been_given_the_lead` shows. That test fails on the earlier build.
+The stop of 0.69 s was not reproduced, so the round trip is its likely cause, and not a proved one.
+
+## A pair that is far from the leader
+
+Take a round trip of 200 ms, and an active member that is paused as a cut begins. Its partner asks for the lead after 0.6 s, and has it at 0.8 s. It then needs three round trips to dial with TLS and say hello, and one and a half to be asked and answer. That is 1.7 s, and a cut waited 1.4 s.
+
+- **The leader knows that it has changed the active member**, so the new one owes nothing from before then. Of 75 simulated faults at different moments, 2 were UNCERTAIN without this, for up to 0.6 s, and none with it. The plan `far-pair-takes-over` is one of the two.
+  The price: if the new member dies too, the site is missed up to 1.1 s later than a lone one.
+- **A standby begins its handshakes as it asks for the lead.** By the count above that saves the round trip of its ask, and the commit. It was not measured by itself, and the simulator, which has no TLS, does without it.
+
+The outside check was run over 200 ms, with relays that also took two round trips to open a connection. Before, one of ten faults was UNCERTAIN for 1.1 s. After, none was, and the crossing took at most 1.94 s.
+
+**One case is left.** A calm site's heartbeat is due a second before its lease ends, and a successor's first report takes about 1.3 s at this distance. So a member that falls silent in the 0.3 s before a heartbeat lets the lease end.
+With a lease of 3 s, 5 of 40 simulated pauses at 200 ms gave UNCERTAIN, for 15 to 83 ms. At 100 ms none did, and no kill or cut did at either. With the usual lease of 10 s such moments are a quarter as common.
+
+| Option | Why not |
+|---|---|
+| Extend the lease when the active member changes | The lease bounds how old a SAFE may be, and the standby's ask proves nothing about the sums |
+| A pair's heartbeat comes a beat sooner | A fifth more traffic, where a tenth is allowed |
+| Dial after 250 ms of silence, and report without waiting for the welcome | About 0.4 s by the count, which is too little once coordinators are 70 ms apart. Not built |
 
 ## Becoming a pair
 
-A lone site still restarts once, to take its flags. Under 500 records every 5 ms, that held up input for 0.04 to 0.05 s in three runs, and both members were in sync after 0.07 s. With a million keys it is [a restart](quick-restart.md), of 0.5 to 1.4 s.
-Taking the flags from a file at a signal would keep the port open, but the engine has to be opened again with a mirror, so input would wait as long. That was not built. The restart was made shorter instead.
+A lone site had to restart once, to take its flags. That held up input for 0.05 s, and with a million keys for [0.5 to 1.4 s](quick-restart.md).
+
+| Option | Outcome |
+|---|---|
+| Keep the port open, and open the engine again with a mirror | Not built. Input would wait as long, and the leader would see a new process |
+| A request to the site that makes it a member | Not built. It would be kept in the data directory, so a member that lost its disk would come back as an empty lone site |
+| **Every engine has a mirror, and the site watches `--pair-file`** | Chosen. A lone site differs from a member that is alone in its set only in its tenure, so the running engine is handed from one to the other, in either direction |
+
+A bad file or a taken port leaves the site as it is. A member whose file is removed stays one until it is alone in its set and has no link.
+`a_lone_site_becomes_a_pair_and_a_lone_site_again_with_no_restart_and_no_recovery` goes to and fro under load, and the guide's test checks that the process is the same.
+A running lone site always counts as having records. So two that are both made members each claim a first set, even if one is empty, and stay duplicates until one is emptied.
 
 ## Races in the tests
 
@@ -222,11 +278,10 @@ Each test of `pairs::` then passed ten runs of ten, all at once on three cores b
 
 A disk that hangs has never been tried on real processes, and neither have two machines.
 
-- A clean stop can take over 0.5 s on a starved machine that is far from the coordinators.
 - A member that is alone in its set, and starts on a damaged log while its partner is down, reports the loss. The partner's good copy does not undo that later.
 - A member must reach the leader itself. No replica relays what it asks.
 - After a restore, a member that dies before the new store has heard from both stops the pair until it is back.
 - If a store is restored while no member serves, and no coordinator notices, the pair cannot change its members.
 - A standby that is ahead after both have lost power answers 503 until a coordinator leads.
-- Over a round trip of 200 ms to the leader, a failover for a pause may outlast the deadline of a cut.
+- Over a round trip of 200 ms to the leader, a failover for a pause [may outlast the lease](#a-pair-that-is-far-from-the-leader).
 - A calm member's channel to a coordinator that has lost power is found dead only when it next asks, or after 230 s. Until then it hears none of that one's calls.
