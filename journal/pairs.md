@@ -242,14 +242,21 @@ Take a round trip of 200 ms, and an active member that is paused as a cut begins
 
 The outside check was run over 200 ms, with relays that also took two round trips to open a connection. Before, one of ten faults was UNCERTAIN for 1.1 s. After, none was, and the crossing took at most 1.94 s.
 
-**One case is left.** A calm site's heartbeat is due a second before its lease ends, and a successor's first report takes about 1.3 s at this distance. So a member that falls silent in the 0.3 s before a heartbeat lets the lease end.
-With a lease of 3 s, 5 of 40 simulated pauses at 200 ms gave UNCERTAIN, for 15 to 83 ms. At 100 ms none did, and no kill or cut did at either. With the usual lease of 10 s such moments are a quarter as common.
+**One case is left.** A calm site's heartbeat is due a second before its lease ends, and a takeover from afar takes longer than that. So a member that fails just before a heartbeat lets the lease end.
+A site that reports at every beat, as one with keyed rules does, has its whole lease in hand. These are simulated faults of a calm pair's active member, at 60 moments that are spread over one heartbeat. Each cell has how many gave UNCERTAIN, and the longest time.
+
+| Round trip, ms | Paused | Killed | Cut off from the coordinators |
+|--:|--:|--:|--:|
+| 40 | 0 | 0 | 0 |
+| 100 | 1, 0.19 s | 0 | 0 |
+| 200 | 4, 0.72 s | 1, 0.24 s | 0 |
 
 | Option | Why not |
 |---|---|
 | Extend the lease when the active member changes | The lease bounds how old a SAFE may be, and the standby's ask proves nothing about the sums |
 | A pair's heartbeat comes a beat sooner | A fifth more traffic, where a tenth is allowed |
-| Dial after 250 ms of silence, and report without waiting for the welcome | About 0.4 s by the count, which is too little once coordinators are 70 ms apart. Not built |
+| It comes every 8.2 s, between beats | That would just cover 200 ms, for just under a tenth more. Not built: floors are checked and heartbeats are expected only at beats. It is the next thing to try |
+| Dial after 250 ms of silence, and report without waiting for the welcome | About 0.4 s by the count, which is too little. Not built |
 
 ## Becoming a pair
 
@@ -283,5 +290,5 @@ A disk that hangs has never been tried on real processes, and neither have two m
 - After a restore, a member that dies before the new store has heard from both stops the pair until it is back.
 - If a store is restored while no member serves, and no coordinator notices, the pair cannot change its members.
 - A standby that is ahead after both have lost power answers 503 until a coordinator leads.
-- Over a round trip of 200 ms to the leader, a failover for a pause [may outlast the lease](#a-pair-that-is-far-from-the-leader).
+- Over a round trip of 100 ms or more to the leader, a calm pair's failover [may outlast the lease](#a-pair-that-is-far-from-the-leader).
 - A calm member's channel to a coordinator that has lost power is found dead only when it next asks, or after 230 s. Until then it hears none of that one's calls.
