@@ -130,6 +130,7 @@ Older entries use the names that the code had then:
 | [a review of the black-box judges](review-of-the-black-box-judges.md) | Nine changes, and why each is sound |
 | [what earlier releases changed](changes-of-earlier-releases.md) | The lists that the changelog no longer holds |
 | [a shorter manual](shorter-manual.md) | From 83,000 words to 45,000: what was cut, what moved where, and what was checked |
+| [a first reading of the manual](first-reading-of-the-manual.md) | Ten stories predicted and played, a fleet set up from the guides, and what was put back |
 | [earlier figures](earlier-figures.md), [relays](relays.md) | What the page of performance no longer holds, and 100,000 sites on paper |
 | [a fair push](fair-push.md) | The rival gets a range coder, and our lead in bytes shrinks by more than half |
 | [Prometheus](prometheus-rival.md) | The rival, run for real |
