@@ -261,22 +261,6 @@ fn an_inherited_doubt_goes_on_being_served_when_one_more_site_is_missing() {
     assert_eq!(stage.read(|leased| Some(leased.rules().next()?.live.missing.len())), Some(2));
 }
 
-#[test]
-fn an_inherited_doubt_is_not_served_again_once_the_new_leader_has_said_safe() {
-    let mut stage = slow_to_take_over(SLOW);
-    stage.cut_off.extend([(0, 0), (0, 1), (0, 2)]);
-    stage.run_to(ROUND + 27.5);
-    kill_the_leader(&mut stage);
-    stage.run(1_000);
-    assert_eq!(answer(&stage, "acme"), Some((State::Uncertain, true)));
-    stage.bulk_delay_ms = 0;
-    let_return(&mut stage, 0);
-    assert!((0..1_000).any(|_| (stage.run(10), answer(&stage, "acme") == Some((State::Safe, false))).1));
-    stall_the_first_round(&mut stage);
-    cut_off_until_missed(&mut stage, 0);
-    assert_eq!(inherited_ms(&answers(&mut stage, 2_000)), 0, "a doubt is inherited beside a later SAFE");
-}
-
 /// Every site pushes 150 keys whose sums change in each beat, which takes less than a packet.
 fn run_with_small_updates(stage: &mut Stage, beats: i128) {
     for beat in 0..beats {

@@ -278,13 +278,6 @@ impl Feed {
         terms.from <= tick && heard.is_none_or(|(last, again)| last < tick && (again || self.has_more()))
     }
 
-    /// Whether it has spoken of a tick or has promised to, and is behind with nothing.
-    pub(super) fn speaks_unasked_of(&self, tick: Tick) -> bool {
-        let Line { terms, heard, .. } = &self.line;
-        heard.is_some_and(|(last, again)| last == tick || (again && last + terms.interval == tick))
-            && !self.lacks_updates(tick)
-    }
-
     /// Whether the round at `tick` needs nothing of it, and it has nothing to be entered or spelt.
     pub(super) fn is_at_rest(&self, tick: Tick) -> bool {
         !(self.is_present && (self.owes_update(tick) || self.owes_reply().is_some()))

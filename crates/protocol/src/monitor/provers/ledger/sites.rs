@@ -100,7 +100,7 @@ impl LedgerProver {
         }
         self.phase = Phase::Gathering(attempt);
         for site in returned {
-            if self.feeds[&site].stated.is_some() && !self.feeds[&site].speaks_unasked_of(self.tick) {
+            if self.feeds[&site].stated.is_some() {
                 self.hear_from(now, site);
             }
             if self.query.as_ref().is_some_and(|query| !query.cut().expects(site)) {
