@@ -40,6 +40,7 @@ class Log:
     commits: list[tuple[float, float]] = field(default_factory=list)
     cuts: list[tuple[float, ...]] = field(default_factory=list)
     served: dict[str, list[Span]] = field(default_factory=dict)
+    messages: list[tuple[float, str, int]] = field(default_factory=list)  # when, of which kind, how many
 
     def read(self, path: Path, sites: int) -> None:
         latest: dict[str, tuple[int, Round, str, float]] = {}
@@ -60,6 +61,8 @@ class Log:
             if kind == "commit":
                 self.commits.append((at, took))
                 continue
+            where = "leader" if leads else "standbys"
+            self.messages += [(at, f"{where} {name}", int(n)) for name, n in values.items() if name.startswith(("got_", "sent_"))]
             for rule in served:
                 # A read lease that is not renewed ends by itself.
                 self.served.setdefault(rule, []).append((last, min(at, last + 0.5)))
@@ -155,6 +158,11 @@ def print_phase(span: Span, log: Log, times: dict[str, list[dict[str, Any]]], ur
     if cuts := [it for it in log.cuts if within(it[0])]:
         asked, half, most, last = (spread(it[nth] for it in cuts) for nth in range(1, 5))
         print(f"  {len(cuts)} cuts of plain rules: asked {asked}, half {half}, 90% {most}, all {last} s")
+    messages: Counter[str] = Counter()
+    for _, kind, count in (it for it in log.messages if within(it[0])):
+        messages[kind] += count
+    site_seconds = (len(hosts) or 1) * (span[1] - span[0])
+    print("  messages for each site and second:", ", ".join(f"{it} {n / site_seconds:.2f}" for it, n in messages.most_common()))
     print(f"  commits: {spread(took for at, took in log.commits if within(at))} s")
     steps = [it for it in log.steps if within(it[0])]
     busy = [100 * sum(it[nth] for it in steps) / (span[1] - span[0]) for nth in (2, 3)]  # type: ignore[misc]
@@ -192,7 +200,7 @@ def main() -> None:
         path.stem: [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")]
         for path in args.folder.rglob("*.times")
     }
-    log, sites = Log(), len(list(args.folder.rglob("site-*.log")))
+    log, sites = Log(), len({path.stem.rstrip("-ab") for path in args.folder.rglob("site-*.log")})
     for path in sorted(args.folder.rglob("coordinator-*.log")):
         log.read(path, sites)
     print(

@@ -1,10 +1,12 @@
 //! What the driver's time goes on, step by step. `SAFEZONE_LOG=info,steps=trace` turns it on, for about 50 kB of log a
 //! second under load. scripts/where-the-time-goes.py reads it.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::time::Duration;
 
 use safezone_protocol::coordinator::Coordinator;
+use safezone_protocol::message::{FromSite, Report, Standing, ToSite};
 use safezone_protocol::store::Request;
 use safezone_protocol::{Glance, View};
 use tokio::sync::mpsc;
@@ -17,6 +19,8 @@ pub struct StepLog {
     lines: mpsc::Sender<String>,
     /// The inputs since the last step, and how long they took.
     inputs: (u64, Duration),
+    /// The messages from and to sites since the last step, by kind.
+    messages: BTreeMap<&'static str, u64>,
     /// The rounds, and the rules of the read lease, as they were last logged.
     glances: Vec<Glance>,
     served: String,
@@ -32,12 +36,38 @@ impl StepLog {
                     tracing::trace!(target: "steps", "{line}");
                 }
             });
-            Self { lines, inputs: Default::default(), glances: Vec::new(), served: String::new() }
+            let (inputs, messages, glances, served) = Default::default();
+            Self { lines, inputs, messages, glances, served }
         })
     }
 
     pub fn note_input(&mut self, took: Duration) {
         self.inputs = (self.inputs.0 + 1, self.inputs.1 + took);
+    }
+
+    pub fn note_received(&mut self, message: &FromSite) {
+        let kind = match message {
+            FromSite::Report(Report { standing, .. }) | FromSite::Clock(_, Some(Report { standing, .. })) => {
+                match standing {
+                    None => "got_aside",
+                    Some(Standing { complete: true, .. }) => "got_complete",
+                    Some(Standing { wants_ack: true, .. }) => "got_news",
+                    Some(_) => "got_report",
+                }
+            }
+            FromSite::Clock(_, None) | FromSite::Found(_) => "got_other",
+        };
+        *self.messages.entry(kind).or_default() += 1;
+    }
+
+    pub fn note_sent(&mut self, message: &ToSite) {
+        let kind = match message {
+            ToSite::Order(order) if order.probe => "sent_probe",
+            ToSite::Order(_) => "sent_order",
+            ToSite::Ack { .. } => "sent_ack",
+            ToSite::ProbeLink(_) | ToSite::Clock(_) | ToSite::Lookup(_) | ToSite::Witness(_) => "sent_other",
+        };
+        *self.messages.entry(kind).or_default() += 1;
     }
 
     /// Logs a step that has just ended, with each round that has moved.
@@ -49,6 +79,9 @@ impl StepLog {
             took.as_micros(),
             inputs_took.as_micros(),
         );
+        for (kind, count) in std::mem::take(&mut self.messages) {
+            let _ = write!(line, " {kind}={count}");
+        }
         let served =
             Vec::from_iter(view.iter().flat_map(|view| &view.rules).map(|it| it.name.as_str())).join(",");
         if served != self.served {
