@@ -67,6 +67,27 @@ fn settled_keys_are_served_from_the_round_in_which_the_keys_of_a_storm_are_being
 }
 
 #[test]
+fn a_key_that_no_later_update_mentions_is_served_for_as_long_as_the_keys_of_a_storm_are_being_cut() {
+    let [calm, unknown, _] = service("", slow_to_cut, 600);
+    assert!(
+        [calm, unknown].iter().all(|(by_key, silences)| *by_key > 50 && *silences == 0),
+        "{calm:?} {unknown:?}"
+    );
+}
+
+#[test]
+fn a_key_that_begins_to_fail_while_the_keys_of_a_storm_are_being_cut_is_not_safe_past_its_deadline() {
+    for delay_ms in [1_000, 2_000, 3_000, 4_000] {
+        let mut stage = in_a_storm("", slow_to_cut);
+        stage.run(delay_ms);
+        stage.set(1, "acme", [3_000, 2_000]);
+        stage.run(2_900);
+        let is_safe = answers(&mut stage, "acme", 10_000).iter().any(|(answer, _)| *answer == Some(Safe));
+        assert!(!is_safe, "SAFE is served 3 s after a crossing in a storm");
+    }
+}
+
+#[test]
 fn no_key_of_a_storm_is_safe_past_its_deadline() {
     for slow_down in [slow_to_cut, slow_to_store] {
         let mut stage = in_a_storm("", slow_down);

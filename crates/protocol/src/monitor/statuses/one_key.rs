@@ -41,7 +41,8 @@ impl<P: KeyedProver> Monitor<P> {
         // …or the sites' statements about this key are enough by themselves.
         let by_proof = (watch.is_none_or(|watch| watch.is_steady())
             && self.prover.proves(read, key, is_across, scope))
-        .then(|| (self.prover.tick(), self.prover.tick()));
+        .then(|| self.prover.unchanged_through(read, key, scope))
+        .map(|tick| (tick, tick));
         let (right_through, checked_through) = by_round.max(by_proof)?;
         let until_unix_ms = right_through.end_ms() + self.subject.cadence.deadline_ms;
         Some((is_across, Validity { until_unix_ms, checked_through }))

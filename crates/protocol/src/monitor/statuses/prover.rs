@@ -232,6 +232,9 @@ pub(crate) trait KeyedProver: Prover {
     /// Whether the round is bound to find a key `across`, or else to say nothing of it.
     fn proves(&self, now: Now, key: &GroupKey, across: bool, scope: &Scope) -> bool;
 
+    /// The last judged tick through which no site has changed those statements.
+    fn unchanged_through(&self, now: Now, key: &GroupKey, scope: &Scope) -> Tick;
+
     /// Whether the round at `tick` has closed with all that its sites will ever say of that tick.
     fn has_read_all(&self, tick: Tick, heard_through: impl Fn(SiteId) -> Option<Tick>) -> bool;
 }

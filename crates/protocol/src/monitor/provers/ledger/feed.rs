@@ -645,6 +645,19 @@ impl Feed {
         buckets + each * unread.next_bytes().unwrap_or(stream.unread() + bytes)
     }
 
+    /// Whether what it has stated of a bucket is known to hold at a later tick too, by the steps that wait for their rounds.
+    pub(super) fn keeps_statement_at(&self, bucket: Bucket, tick: Tick) -> bool {
+        let Some(stated) = self.stated.as_ref().filter(|_| !self.owes_update(tick)) else { return false };
+        let is_alike = |step: &Step| {
+            (step.start.is_none() && step.through.is_some())
+                && (step.log, step.edition) == (stated.log, stated.edition)
+                && (step.window.gaps.flaw().is_none() && !step.window.crowded && !step.window.is_blank())
+                && step.changes.binary_search_by_key(&bucket, |(bucket, _)| *bucket).is_err()
+        };
+        let mut due = self.steps.iter().take_while(|step| step.tick <= tick);
+        due.try_fold(stated.through, |_, step| step.through.filter(|_| is_alike(step))) >= Some(tick)
+    }
+
     /// The next step that is due by `tick`.
     pub(super) fn next_step(&self, tick: Tick) -> Option<&Step> {
         self.steps.front().filter(|step| step.tick <= tick)

@@ -44,6 +44,16 @@ impl KeyedProver for LedgerProver {
         }
     }
 
+    fn unchanged_through(&self, now: Now, key: &GroupKey, scope: &Scope) -> Tick {
+        let bucket = self.hashing.bucket(self.hashing.id(key.as_bytes()));
+        let holds = |tick: &Tick| {
+            let keeps = |site| self.feeds.get(site).is_some_and(|it| it.keeps_statement_at(bucket, *tick));
+            now.unix_ms >= tick.end_ms() + NEWS_MS && scope.present.iter().all(keeps)
+        };
+        let later = (1..).map(|nth| self.tick + nth * self.cadence.interval);
+        later.take_while(holds).last().unwrap_or(self.tick)
+    }
+
     fn has_read_all(&self, tick: Tick, heard_through: impl Fn(SiteId) -> Option<Tick>) -> bool {
         let mut present = self.feeds.iter().filter(|(_, feed)| feed.is_present);
         (self.tick == tick && matches!(self.phase, Phase::Closed) && !self.news.has_updates)
