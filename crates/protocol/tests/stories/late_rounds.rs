@@ -123,6 +123,26 @@ fn a_round_does_not_wait_for_a_reply_that_the_others_have_made_needless() {
     assert_eq!(stage.answer_for("acme"), Some("SAFE"));
 }
 
+/// Every site has pushed `near` for so long that the leader has forgotten its name.
+#[test]
+fn a_round_that_lacks_only_a_name_waits_for_no_other_reply() {
+    let mut stage = Stage::keyed(1, ERRORS);
+    (0..3).for_each(|site| stage.set(site, "near", [1_000, 99]));
+    (0..1_500).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [100, 0]));
+    stage.run_to(44.0);
+    stage.set(0, "near", [1_000, 200]);
+    stage.set(1, "acme", [100_000, 0]);
+    stage.set(0, "acme", [1_000, 150]);
+    stage.run_to(45.16);
+    // The second site's reply proves acme. The first's comes later, with the name, and the third's never does.
+    (stage.held_up, stage.lost_reports[2]) = (Some(0), 100);
+    let mut said = stage.run_to(45.4);
+    stage.held_up = None;
+    said += &stage.run_to(45.5);
+    assert_eq!(stage.answer_for("near"), Some("FIRING"), "{said}");
+    assert!(said.contains("name") && said.contains("the report of site-2 is lost"), "{said}");
+}
+
 #[test]
 fn a_key_whose_wait_is_over_fires_while_another_is_still_open() {
     let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '12s'"));

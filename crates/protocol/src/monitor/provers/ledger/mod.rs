@@ -112,6 +112,8 @@ struct Attempt {
     is_judged: bool,
     /// Whether it needs every reply that is awaited. Otherwise it closes as soon as nothing is open.
     needs_every_reply: bool,
+    /// If it may need those only for names, how many the leader knew then. It is judged again once more have come.
+    known_names: Option<usize>,
     /// If this is later than the round's tick, that is only passed on the way here.
     bound_for: Tick,
 }
@@ -126,6 +128,7 @@ impl Attempt {
             patient_until_ms: None,
             is_judged: false,
             needs_every_reply: true,
+            known_names: None,
             bound_for: Tick(0),
         }
     }

@@ -53,7 +53,9 @@ impl LedgerProver {
             .is_some_and(|until_ms| now.steady_ms >= until_ms.max(self.busy_ms + PATIENCE_MS));
         // What a site has stated holds without its reply, so the others' may be enough.
         let awaits_replies = !is_impatient && self.owing().next().is_some();
-        if awaits_replies && (attempt.needs_every_reply || self.inbox.has_any() || self.has_lapsed(now)) {
+        let has_new_names = attempt.known_names.is_some_and(|known| known < self.named.len());
+        let needs_every_reply = attempt.needs_every_reply && !has_new_names;
+        if awaits_replies && (needs_every_reply || self.inbox.has_any() || self.has_lapsed(now)) {
             return None;
         }
         if self.pass_forgotten_tick(now, attempt, keys) || !self.count_over_panel() {
@@ -103,7 +105,8 @@ impl LedgerProver {
                 self.still_across_at = Some(self.tick);
             }
             if awaits_replies {
-                self.phase = Phase::Gathering(Attempt { needs_every_reply: true, ..attempt });
+                let known_names = lacks.open.is_empty().then(|| self.named.len());
+                self.phase = Phase::Gathering(Attempt { needs_every_reply: true, known_names, ..attempt });
             } else if !self.pass_late_round(now, attempt, &lacks, keys) {
                 self.phase = Phase::Directing(Attempt { is_judged: true, ..attempt }, lacks);
                 return self.end_waits(scope, keys);
