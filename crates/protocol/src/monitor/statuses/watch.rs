@@ -608,7 +608,9 @@ impl Watch {
         let can_wait = !scope.has_no_site()
             && self.flaw != Some(Reason::NoTable)
             && self.shown.gist.map_or(!self.is_judged, |shown| shown.is_uncertain() || self.flaw.is_none());
-        if !self.owes_status || (self.evidence.is_none() && can_wait) {
+        // A stored cut waits for this leader's first round, as its rule's own status does. A lease on both may still be out.
+        let is_only_stored = self.evidence.is_some() && !self.is_judged && !scope.has_no_site();
+        if !self.owes_status || is_only_stored || (self.evidence.is_none() && can_wait) {
             return None;
         }
         let (reason, across) = (self.reason(rule, blindness), self.is_firing());
