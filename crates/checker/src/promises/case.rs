@@ -156,11 +156,19 @@ impl<'a> Case<'a> {
 
     /// Whether it must also have come to a finding there, over the sites at hand.
     pub fn had_to_be_found(&self, tick: u64) -> bool {
+        self.had_to_be_found_without(tick, |_| false)
+    }
+
+    /// The same, if it has already missed some sites. It does not wait for those, whatever is left of their leases.
+    pub fn had_to_be_found_without(&self, tick: u64, is_missed: impl Fn(usize) -> bool) -> bool {
         let due = tick + DEADLINE_TICKS;
+        let is_awaited = |kind: &FaultKind| matches!(kind, FaultKind::Unreachable(it) | FaultKind::Impaired(it) if !is_missed(*it));
+        let may_wait = || self.has_fault(Tick(tick).end_ms() - DEADLINE_MS, Tick(due).end_ms(), is_awaited);
         let mut near = self.health.iter().filter(|(ticks, _)| ranges::overlap(ticks, &(tick..due + 1)));
         self.had_to_be_judged(tick)
             && due < self.judged_ticks().end
-            && near.all(|(_, it)| !it.has_silent_site && it.excuse.is_none() && it.delay_ms == 0)
+            && near
+                .all(|(_, it)| !(it.has_silent_site && may_wait()) && it.excuse.is_none() && it.delay_ms == 0)
     }
 
     /// How long after its wait a change may take.

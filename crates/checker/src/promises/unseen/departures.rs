@@ -245,6 +245,11 @@ impl Site {
         all
     }
 
+    /// Whether a finding surely has nothing of it, though it is a member.
+    pub(super) fn is_missed(&self, look: &Look) -> bool {
+        self.held(look).iter().all(|held| matches!(held, Held::Sight(sight, _) if sight.is_away()))
+    }
+
     /// Whether a finding may lack something of it that no status counts.
     pub fn lacks_for_pages_alone(&self, look: &Look) -> bool {
         self.held(look).iter().any(|held| match held {

@@ -478,11 +478,7 @@ impl Values<'_> {
             // A key's word may lack the total of the other sites.
             let may_be_unknown = alert.is_key || self.may_lack_word(alert, departure, look);
             let mut odds = Odds { may: false, must: !may_be_unknown };
-            let lacks = |held: Held| !matches!(held, Held::Sight(sight, _) if sight.is_complete());
-            let sites = || self.sites(look.run).in_doubt(look).map(|site| (site.number, site.held(look)));
-            let surely = sites().filter(|(_, all)| all.iter().copied().all(lacks)).map(|it| it.0);
-            let perhaps = sites().filter(|(_, all)| all.iter().copied().any(lacks)).map(|it| it.0);
-            let [surely, perhaps] = [Vec::from_iter(surely), perhaps.collect()];
+            let [surely, perhaps] = self.lacking(look).map(Vec::from_iter);
             for apart in super::super::choices::choices(&perhaps, [|site: &usize| surely.contains(site)]) {
                 let apart =
                     BTreeSet::from_iter(apart.into_iter().chain(surely.clone()).chain([departure.site]));

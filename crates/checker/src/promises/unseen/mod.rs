@@ -5,6 +5,7 @@
 //! is whether a value *may* lie on one side. It must lie on the other if it may not.
 
 mod departures;
+mod doubling;
 mod filled;
 mod inferred;
 mod key_words;

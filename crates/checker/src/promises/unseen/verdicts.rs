@@ -1,16 +1,13 @@
 //! What the other sites' sums said of a site as it left: whether it explains a crossing, or took a failure with it.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use safezone_protocol::{TICK_MS, Tick};
-use safezone_zones::Limit;
 
-use super::super::{Alert, Sight, ranges};
+use super::super::{Alert, ranges};
 use super::filled::Odds;
 use super::key_words::KeyWord;
 use super::{Departure, Held, Lean, Look, Run, Site, Standing, Values};
-use crate::oracle::Truth;
 
 /// The ticks at which a site with no last word may explain a crossing, and those at which it must, until that runs out.
 #[derive(Clone, Debug)]
@@ -130,15 +127,18 @@ impl Values<'_> {
         {
             let is_over = |tick: &u64| {
                 let look = self.look(run, *tick);
-                case.had_to_be_found(*tick)
-                    && site
-                        .held(&look)
-                        .iter()
-                        .all(|it| matches!(it, Held::Sight(Sight::Missing | Sight::Excused, _)))
+                let page = self.look(Run::Page, *tick);
+                let is_missed = |number| {
+                    self.sites(Run::Page).all().iter().any(|it| it.number == number && it.is_missed(&page))
+                };
+                case.had_to_be_found_without(*tick, is_missed)
+                    && site.is_missed(&look)
                     && !self.may_have_nobody(&look)
                     && !since(*tick, Lean::Across)
             };
-            explanation.may = 0..(asked.end..end).find(is_over).unwrap_or(u64::MAX);
+            let over = (asked.end..end).find(is_over);
+            let doubled = self.must_worsen_by(alert, departure, asked.end..over.unwrap_or(end));
+            explanation.may = 0..doubled.or(over).unwrap_or(u64::MAX);
         }
         if was_calm && !is_inherited && !may_have_waited() {
             let fails = |tick: &u64| {
@@ -151,31 +151,6 @@ impl Values<'_> {
         }
         self.explanations.borrow_mut().insert(id, explanation.clone());
         explanation
-    }
-
-    /// Rule 4: the first of some ticks at which the sites that lack nothing may have doubled their value since an earlier one,
-    /// and have it at twice the limit. Under `below`, that is half.
-    fn may_worsen_at(&self, alert: &Alert, departure: &Departure, mut ticks: Range<u64>) -> Option<u64> {
-        let mut best_by_sites = BTreeMap::new();
-        ticks.find(|&tick| {
-            let look = self.look(Run::Page, tick);
-            let lacks = |held: Held| !matches!(held, Held::Sight(sight, _) if sight.is_complete());
-            let sites = || self.sites(Run::Page).in_doubt(&look).map(|it| (it.number, it.held(&look)));
-            let surely = sites().filter(|(_, all)| all.iter().copied().all(lacks)).map(|it| it.0);
-            let perhaps = sites().filter(|(_, all)| all.iter().copied().any(lacks)).map(|it| it.0);
-            let mut has_worsened = |mut apart: BTreeSet<usize>| {
-                apart.insert(departure.site);
-                let condition = &self.case.oracle.rule_at(alert.key, tick)?.condition;
-                let now = Truth::at(condition, &self.sums_without(&apart, alert, tick)?).value?;
-                let best: &mut f64 = best_by_sites.entry(apart).or_insert(now);
-                *best = if condition.limit.at(now).is_across(*best) { now } else { *best };
-                Some(match condition.limit {
-                    Limit::Above(limit) => best.max(limit) > 0.0 && now >= 2.0 * best.max(limit),
-                    Limit::Below(limit) => best.min(limit) > 0.0 && 2.0 * now <= best.min(limit),
-                })
-            };
-            [has_worsened(surely.collect()), has_worsened(perhaps.collect())].contains(&Some(true))
-        })
     }
 
     /// Rule 6: whether a site took with it the failure of an incident that opened at some ticks, as judged by the tick `last`.

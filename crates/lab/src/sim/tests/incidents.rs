@@ -43,7 +43,7 @@ pub(super) fn end_at(second: u64) -> Episode {
     episode(1000 * second, 1, Fault::Drought(Vec::new()))
 }
 
-fn failover(at: u64) -> Episode {
+pub(super) fn failover(at: u64) -> Episode {
     episode(1000 * at, 5000, Fault::Kill(Target::Leader, Disk::Intact))
 }
 

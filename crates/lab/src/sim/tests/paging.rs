@@ -8,7 +8,7 @@ use safezone_coordinator::json::{Incident, IncidentState, Partial, Phase, State}
 use safezone_protocol::Tick;
 
 use self::Turn::*;
-use super::incidents::{BY, ERRORS, OUTAGE, away, end_at, requests, story, story_of};
+use super::incidents::{BY, ERRORS, OUTAGE, away, end_at, failover, requests, story, story_of};
 use super::*;
 use crate::promises::{Channel, Promise, Sighting};
 
@@ -159,6 +159,29 @@ fn rule_3_a_key_is_judged_by_the_kind_of_word_that_the_leader_has_of_it() {
         assert_passes(&record, &[]);
         assert_caught(&record, &[(70, Opens), (92, Ends)], NOT_ACROSS);
     }
+}
+
+/// The site is cut off before any leader hears it, and is missed long before its lease is over.
+#[test]
+fn rule_3_a_site_explains_nothing_once_any_leader_has_found_the_others_calm_without_it() {
+    let rule = format!("{ERRORS}, window = '5m'");
+    let flows = vec![burst(0, 200, 100, 5), burst(1, 200, 5, 5), burst(1, 502, 50, 40)];
+    let record = story_of(&rule, BY[1], flows, &[away(0, 30..90), failover(40)]);
+    assert_passes(&record, &[(42, Opens)]);
+    assert_caught(&record, &[(92, Opens)], MISSED);
+}
+
+#[test]
+fn rule_4_an_explanation_ends_once_the_other_sites_have_doubled_their_value() {
+    let story_with = |errors| {
+        let first = [burst(0, 200, 1000, 5), burst(1, 200, 80, 5), burst(1, 502, 20, 5)];
+        let flows = first.into_iter().chain([burst(1, 502, errors, 75)]).collect();
+        story_of(&format!("{ERRORS}, window = '5m'"), BY[1], flows, &[away(0, 30..110)])
+    };
+    let (doubled, worse) = (story_with(40), story_with(30));
+    assert_passes(&doubled, &[(77, Opens), (112, Ends)]);
+    assert_caught(&doubled, &[], MISSED);
+    assert_passes(&worse, &[]);
 }
 
 #[test]
