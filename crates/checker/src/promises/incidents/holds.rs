@@ -120,6 +120,7 @@ impl Incidents<'_> {
             // One that left before the incident holds it only by its last word, and only if no site has taken the failure.
             let has_cause = |it: &Departure, has_run_out: bool| Odds {
                 may: standing.has_seen_leave(it).may
+                    || self.takers(span, look).iter().any(|(_, taker, _)| std::ptr::eq(*taker, it))
                     || !rule.resolve_on_partial
                     || !has_run_out && self.takers_to_await(span, look).is_empty(),
                 must: false,

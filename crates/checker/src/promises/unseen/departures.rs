@@ -26,8 +26,9 @@ pub struct Departure {
     pub decided: u64,
     /// The first tick at which it may have left, of the departures that it may not have been complete between.
     pub lacking_since: u64,
-    /// The ticks at which it was found to be missing, while it was unseen for a hole already.
-    pub went_missing: Vec<u64>,
+    /// Each time that it was found to be missing, while it was unseen for a hole already. For rules 3 and 6 it leaves again
+    /// then, since the records that it had reported go with it.
+    pub went_missing: Vec<Departure>,
 }
 
 /// The sites of a scope that were ever in doubt.
@@ -153,7 +154,7 @@ impl Site {
                 lacking_since: since(Sight::is_complete).map_or(left, |it| it.lacking_since.min(left)),
             });
         }
-        let place = self.departures.len() - 1;
+        let (place, heard) = (self.departures.len() - 1, self.last_heard(case, &spell));
         let departure = &mut self.departures[place];
         if sight.is_unseen() {
             // A leader that is lost at once leaves no word of it to the next.
@@ -164,7 +165,13 @@ impl Site {
             }
             departure.unseen_ms.end = departure.unseen_ms.end.max(when_ms.end);
             if sight.is_away() && was_at_hand {
-                departure.went_missing.push(noticed);
+                departure.went_missing.push(Departure {
+                    left: heard..noticed + 1,
+                    unseen_ms: when_ms.clone(),
+                    decided: decided(case, when_ms.start),
+                    went_missing: Vec::new(),
+                    ..*departure
+                });
             }
         }
         self.spells.push((spell, Some(place)));

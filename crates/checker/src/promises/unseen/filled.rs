@@ -312,8 +312,8 @@ impl Values<'_> {
                 .map(|tick| reported(tick, older))
                 .collect::<Option<Vec<_>>>()?
                 .concat();
-            for missed in &departure.went_missing {
-                let ticks = missed.saturating_sub(case.news_ticks())..=*missed;
+            for missed in departure.went_missing.iter().map(|it| it.left.end - 1) {
+                let ticks = missed.saturating_sub(case.news_ticks())..=missed;
                 all.extend(ticks.map(|tick| reported(tick, &all)).collect::<Option<Vec<_>>>()?.concat());
             }
             Some(all)
@@ -455,7 +455,7 @@ impl Values<'_> {
                 && departure
                     .went_missing
                     .iter()
-                    .all(|tick| Tick(*tick).end_ms() + DEADLINE_MS < leave.asked_ms);
+                    .all(|it| Tick(it.left.end - 1).end_ms() + DEADLINE_MS < leave.asked_ms);
             odds.must |= is_in_force && is_away && (was_missing || run_out.must);
         }
         Odds { must: odds.must && !self.may_start_again(site, departure, look), ..odds }

@@ -70,7 +70,10 @@ impl Values<'_> {
                 || self.is_low_total(alert, look.tick) && self.has_halved(alert, departure, look).may;
             matches!(standing, Standing::Calm) && sight.is_unseen() && !may_be_over
         };
-        Odds { may: may.contains(&look.tick), must: must.contains(&look.tick) && is_sure() }
+        let mut again = departure.went_missing.iter().filter(|it| it.unseen_ms.start < look.made_ms.end);
+        let may = may.contains(&look.tick)
+            || again.any(|it| self.explanation(alert, look.run, site, it).may.contains(&look.tick));
+        Odds { may, must: must.contains(&look.tick) && is_sure() }
     }
 
     /// Whether a key's last word may be a floor that no longer makes up for the others. It did when the site left, so it
@@ -161,6 +164,12 @@ impl Values<'_> {
         opening: &Range<u64>,
         last: u64,
     ) -> Odds {
+        let first = self.took_it_then(alert, departure, opening, last);
+        let mut again = departure.went_missing.iter().filter(|it| it.left.start <= last);
+        Odds { may: first.may || again.any(|it| self.took_it_then(alert, it, opening, last).may), ..first }
+    }
+
+    fn took_it_then(&self, alert: &Alert, departure: &Departure, opening: &Range<u64>, last: u64) -> Odds {
         let (case, left) = (self.case, Standing::Open(opening.clone()).has_seen_leave(departure));
         if !left.may || departure.unseen_ms.is_empty() {
             return Odds::NEVER;
