@@ -84,6 +84,14 @@ class Maintenance(unittest.TestCase):
 
         self.assertEqual([explains(cut=1080), explains(cut=1080, how="cut from coordinator"), explains(cut=1250)], [True, False, False])
 
+    def test_a_restart_can_have_put_off_a_pages_wait_only_at_ticks_that_may_have_been_cut_after_it(self) -> None:
+        outage = {"node": "b", "began": 95_000, "down": 95_000, "up": 105_000, "back": 105_000, "how": "kill", "disk": "kept"}
+        truth = SimpleNamespace(acks={"b": []}, ended=500_000, lease_ms=1000, window_ms=10_000, outages=lambda *_: [outage], may_be_in_maintenance=lambda *_: False)
+        alert = SimpleNamespace(truth=truth, rule=options.Rule(for_s=3), sites=frozenset("ab"), deadline_ms=lambda fires: 6000)
+        for cut, ticks in ((1060, range(1060, 1018, -1)), (1040, [])):
+            status = {"status": "FIRING", "cut_tick": cut, "changed_at_unix_ms": 100 * cut + 200}
+            self.assertEqual([tick for tick, _ in unseen.absences(alert, status)], list(ticks))
+
     def test_a_site_that_took_the_failure_holds_its_page_only_until_it_is_seen_again(self):
         def explains(cut):
             """Half of its last word is too little to fail."""

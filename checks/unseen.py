@@ -77,10 +77,12 @@ def absences(alert: Any, status: dict[str, Any]) -> Iterator[tuple[int, list[tup
     From the last of those, the page has its rule's own deadline to follow the status. It does not run while the value
     is between `recover_at` and the limit, where nothing fires or recovers.
     """
-    cut, deadline = status["cut_tick"], alert.deadline_ms(fires=status["status"] != "SAFE") // TICK_MS
-    for tick in range(cut, first_tick_unsettled(alert, status, deadline) - 1, -1):
-        # A cut leaves out a site that went before it could answer.
-        if lacking := list(lacks(alert, tick, status["changed_at_unix_ms"] if tick == cut else (tick + 1) * TICK_MS)):
+    cut, fires, changed_ms = status["cut_tick"], status["status"] != "SAFE", status["changed_at_unix_ms"]
+    deadline_ms = alert.deadline_ms(fires=fires)
+    judging_ms = deadline_ms - 1000 * (alert.rule.for_s if fires else alert.rule.keep_s)
+    for tick in range(cut, first_tick_unsettled(alert, status, deadline_ms // TICK_MS) - 1, -1):
+        # A tick is cut after it has ended. Its cut leaves out a site that has gone meanwhile, and has one that has returned.
+        if lacking := list(lacks(alert, tick, changed_ms if tick == cut else min(changed_ms, (tick + 1) * TICK_MS + judging_ms))):
             yield tick, lacking
 
 
