@@ -233,14 +233,15 @@ fn check_inputs(
     let is_later_id = || {
         case.record.ledger.rows(site).iter().any(|row| row.tick > tick && row.log.to_string() == inputs.log)
     };
-    let was_copied = || {
+    let was_renamed = || {
         (!is_whole || is_later_id())
             && case.has_fault(0, seen.at_ms, |kind| {
-                matches!(kind, FaultKind::Duplicate { .. }) && kind.site() == Some(site)
+                matches!(kind, FaultKind::Duplicate { .. } | FaultKind::NewLog(_))
+                    && kind.site() == Some(site)
             })
     };
     let is_same_log =
-        !losses.is_empty() || was_copied() || last.is_none_or(|row| row.log.to_string() == inputs.log);
+        !losses.is_empty() || was_renamed() || last.is_none_or(|row| row.log.to_string() == inputs.log);
     if span == (inputs.first, inputs.last) && is_same_log {
         return Ok(());
     }

@@ -94,8 +94,17 @@ impl Incidents<'_> {
     fn judge_opening(&self, look: &Look) -> Result<(), Failure> {
         let (case, wrong) = (self.case, |promise, why: &str| Err((promise, format!("it paged, and {why}"))));
         let first = case.definition.judges_waits_from(false);
-        let may_go_on = |tick| self.may_fill_at(tick, Lean::Across);
-        let may_start = |tick| self.may_see(&self.look(tick), Lean::Across) && may_go_on(tick);
+        // A new leader asks for a key's past ticks, and a site that has returned gives its true sums of those.
+        let is_across_in_hindsight = |tick| {
+            self.alert.is_key
+                && self.timeline.whole.at(self.alert.key, tick).across == Some(true)
+                && self.takeovers().any(|it| (tick..=look.tick).contains(&it.start))
+        };
+        let is_filled = |tick| self.may_fill_at(tick, Lean::Across);
+        let may_go_on = |tick| is_filled(tick) || is_across_in_hindsight(tick);
+        let may_start = |tick| {
+            self.may_see(&self.look(tick), Lean::Across) && is_filled(tick) || is_across_in_hindsight(tick)
+        };
         if !self.may_see(look, Lean::Across) {
             wrong(Promise::NoFalsePage, "the seen value was not across")
         } else if self.has_nobody(look) && !self.values().is_window_empty(look).may {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use safezone_protocol::{TICK_MS, Tick};
 
+use super::super::choices::choices;
 use super::super::{Alert, ranges};
 use super::filled::Odds;
 use super::key_words::KeyWord;
@@ -193,7 +194,7 @@ impl Values<'_> {
     }
 
     /// Whether a site may have left together with others, and the value may have been back without those at one of some ticks.
-    fn may_be_a_bystander(&self, alert: &Alert, departure: &Departure, mut ticks: Range<u64>) -> bool {
+    fn may_be_a_bystander(&self, alert: &Alert, departure: &Departure, ticks: Range<u64>) -> bool {
         let until_decided = |it: &Departure| it.left.start..it.decided + 1;
         let has_left_too = |site: &&Site| {
             site.number != departure.site
@@ -204,10 +205,18 @@ impl Values<'_> {
         };
         let others =
             Vec::from_iter(self.sites(Run::Page).all().iter().filter(has_left_too).map(|it| it.number));
-        !others.is_empty()
-            && ticks.any(|tick| {
-                let look = Look { without: &others, ..self.with_it(Run::Page, departure, tick) };
+        // Some of them may have been back by then.
+        let is_away = |number: &usize| {
+            let mut sites = self.sites(Run::Page).all().iter().filter(|it| it.number == *number);
+            sites.any(|site| {
+                site.departures.iter().any(|it| it.unseen_ms.contains(&departure.unseen_ms.start))
+            })
+        };
+        choices(&others, [is_away]).iter().filter(|some| !some.is_empty()).any(|some| {
+            ticks.clone().any(|tick| {
+                let look = Look { without: some, ..self.with_it(Run::Page, departure, tick) };
                 self.may_see(alert, &look, Lean::NotFailing)
             })
+        })
     }
 }
