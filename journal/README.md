@@ -124,6 +124,7 @@ Older entries use the names that the code had then:
 | [sweeps after the fixes](sweeps-after-the-fixes.md), [their cost](cost-of-the-fixes.md) | What those fixes mended, and the traffic before and after |
 | [the stricter checker](review-of-the-stricter-checker.md), [three changes to tests](review-of-three-changes-to-tests.md), [chance failures](tests-that-failed-by-chance.md) | Reviews of tests that were changed |
 | [the black-box checks' chance failures](black-box-judges-that-failed-by-chance.md), [tests changed after a1867fe9](review-of-tests-changed-after-a1867fe9.md) | 87 runs traced, a second reading, and a stricter checker of keys |
+| [the checker after the merge](checker-after-the-merge.md) | What it now demands, where it asked for too much, and the last sweeps and scores |
 | [independent check](independent-check.md), [first use](first-use.md) | From outside, with fresh eyes |
 | [packaging](packaging.md) | A static binary and a Debian package, the upgrade, and what CI tests of them |
 | [the layout of the protocol](layout-of-the-protocol.md) | Provers, statuses and pages with no circle between them, what is left, and two installs from outside the checkout |

@@ -171,7 +171,9 @@ impl Incidents<'_> {
     /// Rule 7: a held page gives way to a new one.
     fn judge_new_page(&self, awaited: &[usize], look: &Look) -> Result<(), Failure> {
         let is_new = |look: &Look| {
-            self.may_see(look, Lean::Across) && self.may_fill_without(awaited, look, Lean::Across)
+            self.may_see(look, Lean::Across)
+                && self.may_see(&Look { without: awaited, ..look.clone() }, Lean::Across)
+                && self.may_fill_without(awaited, look, Lean::Across)
         };
         let (for_ms, first) = (self.case.oracle.rule.for_ms, self.case.definition.judges_waits_from(false));
         let may_go_on = |tick| self.may_fill_without(awaited, &self.look(tick), Lean::Across);
@@ -197,7 +199,7 @@ impl Incidents<'_> {
         let may_be_deserted = self.alert.is_key && self.may_see(look, Lean::Empty);
         let is_the_old_failure = (!self.are_all_away(awaited, look).must || may_be_deserted)
             && self.may_not_seem_back(span, look)
-            && (self.may_see(look, Lean::NotAcross) || self.may_fill_without(awaited, look, Lean::NotAcross));
+            && (self.may_see(look, Lean::NotAcross) || self.may_be_theirs(awaited, look));
         if is_the_old_failure || !self.is_held_for_a_site(span, look).must {
             return Ok(());
         }
@@ -207,10 +209,16 @@ impl Incidents<'_> {
         ))
     }
 
+    /// Whether either value may not be across without the sites that a page is held for.
+    pub(super) fn may_be_theirs(&self, awaited: &[usize], look: &Look) -> bool {
+        self.may_see(&Look { without: awaited, ..look.clone() }, Lean::NotAcross)
+            || self.may_fill_without(awaited, look, Lean::NotAcross)
+    }
+
     /// Whether the filled value may lean this way without the sites that a page is held for.
     ///
     /// Any total is lower without a site. So under one that fires `below`, no crossing is without a site that is at hand.
-    pub(super) fn may_fill_without(&self, awaited: &[usize], look: &Look, lean: Lean) -> bool {
+    fn may_fill_without(&self, awaited: &[usize], look: &Look, lean: Lean) -> bool {
         let sites = self.values().sites(Run::Page).in_doubt(look).filter(|it| awaited.contains(&it.number));
         let all = Vec::from_iter(sites.map(|site| site.held(look)));
         let is_back = |own: &Vec<Held>| own.iter().all(|it| it.is_at_hand());

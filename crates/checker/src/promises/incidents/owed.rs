@@ -86,7 +86,7 @@ impl Incidents<'_> {
                         || self.are_all_away(&awaited, &look).may
                 };
                 !(self.may_see(&look, Lean::NotAcross)
-                    || may_be_a_new_failure() && self.may_fill_without(&awaited, &look, Lean::NotAcross))
+                    || may_be_a_new_failure() && self.may_be_theirs(&awaited, &look))
             };
             let swallowed = first_overdue(&opening, &|it| it.phase == Phase::Held, &is_across);
             let why = format!("it has failed anew, and incident {} stayed held", span.id);

@@ -286,6 +286,11 @@ impl Site {
         self.gone_ms.iter().any(|ms| ms.start + SLACK_MS < at_ms && at_ms + DEADLINE_MS < ms.end)
     }
 
+    /// Whether it could not be heard at any time in a span.
+    pub(super) fn was_gone_for(&self, span_ms: Range<u64>) -> bool {
+        ranges::without(vec![span_ms], &self.gone_ms).is_empty()
+    }
+
     /// Whether it may not have been heard at a finding's tick.
     pub(super) fn is_silent(&self, look: &Look) -> bool {
         self.silent_since(look).next().is_some()

@@ -316,6 +316,15 @@ impl Values<'_> {
                 let ticks = missed.saturating_sub(case.news_ticks())..=missed;
                 all.extend(ticks.map(|tick| reported(tick, &all)).collect::<Option<Vec<_>>>()?.concat());
             }
+            // The store goes on getting the sums of a site that is back with a hole, and a new leader starts from those.
+            let at_hand_ms = own.when_ms(|sight| matches!(sight, Sight::AtHand(holes) if !holes.is_empty()));
+            let terms_ms = case.record.hearing.iter().flat_map(|it| &it.terms_ms);
+            for term_ms in terms_ms.filter(|ms| (departure.unseen_ms.start..lacks_until_ms).contains(ms)) {
+                let stored = Tick::at(*term_ms).0.saturating_sub(STORED_TICKS + case.grace_ticks());
+                let ticks = (stored.max(departure.left.end)..=Tick::at(*term_ms).0)
+                    .filter(|tick| ranges::holds(&at_hand_ms, Tick(*tick).end_ms() + DEADLINE_MS / 2));
+                all.extend(ticks.map(|tick| reported(tick, &all)).collect::<Option<Vec<_>>>()?.concat());
+            }
             Some(all)
         };
         let words = all().map(|mut all| {
@@ -450,7 +459,9 @@ impl Values<'_> {
                 leave.stored_ms + DEADLINE_MS < look.made_ms.start && look.made_ms.end < leave.until_ms;
             let is_away =
                 site.when_ms(|it| *it == Sight::Excused).iter().any(|ms| ms.contains(&look.made_ms.start));
+            // A site that is on its way back is not given up.
             let was_missing = Tick(departure.decided).end_ms() < leave.asked_ms
+                && site.was_gone_for(leave.asked_ms - DEADLINE_MS..leave.stored_ms)
                 && site.when_ms(|it| *it == Sight::Missing).iter().any(|ms| ms.contains(&leave.asked_ms))
                 && departure
                     .went_missing
@@ -486,7 +497,8 @@ impl Values<'_> {
                 for tick in self.verdict_ticks(departure, look.tick) {
                     let then = total(&self.sums_without(&apart, alert, tick)?);
                     odds.may |= (may_be_unknown || then >= least) && now <= then / 2.0;
-                    odds.must &= then > most && now < then / 2.0;
+                    let whole = total(&self.sums_without(&BTreeSet::new(), alert, tick)?);
+                    odds.must &= then > most && 2.0 * then > whole && now < then / 2.0;
                 }
             }
             Some(Odds { must: odds.must && odds.may, ..odds })
