@@ -40,10 +40,10 @@ class Rule(NamedTuple):
     def limit_of(self, customer: str | None) -> int:
         return TIERS.get(customer or "", self.limit) if self.has_tiers else self.limit
 
-    def toml(self, name: str) -> str:
+    def toml(self, name: str, turn: int) -> str:
         limit = f'{{ column = "limit", default = {self.limit} }}\ntable = "tiers"' if self.has_tiers else self.limit
         lines = ["[[rule]]", f'name = "{name}"', 'value = "distinct(client)"', f"above = {limit}"]
-        lines += ['by = ["customer"]'] * self.is_keyed + ['where = "status >= 500"'] * self.only_errors
+        lines += ['by = ["customer"]'] * self.is_keyed + [f'where = "status >= {500 * self.only_errors} and status != {1000 + turn}"']
         lines += [f"recover_at = {self.recover_at}"] * bool(self.recover_at)
         return "\n".join(lines + [f'for = "{self.for_ticks * TICK_MS}ms"'] * bool(self.for_ticks)) + "\n"
 
@@ -62,11 +62,11 @@ RULES = {
 
 
 def config(edit: int) -> str:
-    """An edit changes the secret, which has every site fill its sets again, or else only the order of the rules."""
-    text = f'window = "{WINDOW_TICKS * TICK_MS}ms"\nlease = "{LEASE_TICKS * TICK_MS}ms"\ndistinct_secret = "{edit // 2}"\n'
+    """An edit changes a filter that every record passes, which has every site fill its sets again, or else only the order of the rules."""
+    text = f'window = "{WINDOW_TICKS * TICK_MS}ms"\nlease = "{LEASE_TICKS * TICK_MS}ms"\n'
     text += 'fields = { customer.type = "string", client.type = "string", status.type = "number" }\nweight_field = "weight"\n'
     names = random.Random(edit).sample(list(RULES), len(RULES))
-    return text + "".join(RULES[name].toml(name) for name in names)
+    return text + "".join(RULES[name].toml(name, edit // 2) for name in names)
 
 
 def visits(site: int, sites: int, dice: random.Random) -> Iterator[dict[str, Any]]:

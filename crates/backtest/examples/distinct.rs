@@ -6,16 +6,18 @@ use safezone_backtest::percentile;
 
 fn main() -> anyhow::Result<()> {
     let (report, rival) = Market::parse().replay(std::thread::available_parallelism()?.get())?;
-    let (ours, delays_ms) = (report.byte_rate(), &report.alert_delays_ms);
-    println!(
-        "bytes per site and second: {ours:.0}, and {rival:.0} for the rival, which is {:.1} times that",
-        rival / ours
-    );
     let later = report.last_byte_rate(report.messages_per_tick.len().saturating_sub(100)).unwrap_or(f64::NAN);
-    println!(
-        "without the fleet's first 10 s: {later:.0}, of which the rival's are {:.1} times",
-        rival / later
-    );
+    for (when, ours, rival) in [
+        ("once both run", later, rival.running),
+        ("with the start of both", report.byte_rate(), rival.with_start),
+        ("with only our start", report.byte_rate(), rival.running),
+    ] {
+        println!(
+            "bytes per site and second, {when}: {ours:.0}, and {rival:.0} or {:.1} times that for the rival",
+            rival / ours
+        );
+    }
+    let delays_ms = &report.alert_delays_ms;
     println!("messages per site and second: {:.2}", report.message_rate());
     println!(
         "{} changes; {} alerts were owed, and the slowest took {:?} ms",

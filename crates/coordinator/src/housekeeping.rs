@@ -27,7 +27,7 @@ pub async fn run(replica: Replica, seed: Stored) {
     }
     replica.store.confirm().await;
     let Stored { rules, fleet, .. } = replica.store.stored();
-    if rules.set.file().source() != seed.rules.set.source() {
+    if rules.set.written() != seed.rules.set.written() {
         tracing::warn!("--config differs from the stored rules, which run; see `safezone rules apply`");
     }
     if fleet != seed.fleet {

@@ -25,6 +25,7 @@ mod page_source;
 mod query;
 mod refused_sites;
 mod replica;
+mod secret;
 mod site_views;
 mod source_lists;
 mod stand_in;

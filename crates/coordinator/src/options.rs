@@ -157,7 +157,8 @@ impl Options {
         })?;
         capacity::check_growth(&rules, &Fleet::default(), fleet)
             .map_err(|why| anyhow!("{path} cannot be used: {why}"))?;
-        Ok(rules)
+        let secret = crate::secret::of_fleet(&rules);
+        Ok(rules.with_secret(secret))
     }
 
     /// The sites that an empty store begins with.

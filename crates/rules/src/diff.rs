@@ -80,11 +80,6 @@ impl RuleSet {
         fleet.1.insert("source_expiry".to_owned(), in_words(self.source_policy.expiry_ms));
         fleet.1.insert("coordinators_apart".to_owned(), in_words(self.coordinators_apart_ms));
         fleet.1.extend(self.weight_field.clone().map(|path| ("weight_field".to_owned(), path)));
-        // Differences are printed and logged, so only a little of its hash stands for it.
-        let [first, second, ..] = self.secret.0;
-        let shown =
-            ("distinct_secret".to_owned(), format!("(one whose hash begins {first:02x}{second:02x})"));
-        fleet.1.extend((self.secret != Default::default()).then_some(shown));
         if let Some(freshness) = &self.freshness {
             fleet.1.insert("time_field".to_owned(), freshness.time_field.clone());
             fleet.1.extend(freshness.max_age_ms.map(|ms| ("max_age".to_owned(), in_words(ms))));

@@ -4,9 +4,7 @@
 //! of their counts if that is less. Up to [`EXACT`] the first is the true number. Beyond it both are estimates, and taking
 //! the lesser keeps the total a bound on the value under every limit.
 
-use siphasher::sip::SipHasher13;
-use xxhash_rust::xxh3::xxh3_128;
-
+pub use crate::secret::Secret;
 use crate::sums::SplitRows;
 use crate::{Batch, KeyRef};
 
@@ -24,22 +22,6 @@ pub const HASH_END: u64 = 1 << HASH_BITS;
 
 /// Among the sums of a distinct rule, the place of the count. The number of records comes before it.
 pub const COUNT_SUM: usize = 1;
-
-/// The key of a fleet's hashes, which is made of its `distinct_secret`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Secret(pub(crate) [u8; 16]);
-
-impl Secret {
-    pub(crate) fn of(text: &str) -> Self {
-        Self(xxh3_128(text.as_bytes()).to_le_bytes())
-    }
-
-    /// The hash of a value that is spelled as in a group's label.
-    #[inline]
-    pub fn hash(&self, value: &[u8]) -> u64 {
-        SipHasher13::new_with_key(&self.0).hash(value) >> (u64::BITS - HASH_BITS)
-    }
-}
 
 /// What a distinct rule counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -202,7 +184,7 @@ mod tests {
     use super::*;
 
     fn hashes(secret: u32, values: std::ops::Range<u32>) -> impl Iterator<Item = u64> {
-        let secret = Secret::of(&secret.to_string());
+        let secret = Secret(u128::from(secret).to_le_bytes());
         values.map(move |value| secret.hash(&value.to_le_bytes()))
     }
 

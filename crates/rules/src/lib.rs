@@ -21,6 +21,7 @@ mod pattern;
 mod query;
 mod re2;
 mod rule;
+mod secret;
 mod sections;
 mod selector;
 pub mod series;
@@ -52,6 +53,7 @@ use crate::overlap::Overlap;
 pub use crate::overlap::split_source;
 pub use crate::query::{Pins, Query, Shortcut};
 pub use crate::rule::Rule;
+pub use crate::secret::as_written;
 pub use crate::selector::SiteSelector;
 pub use crate::sums::Lacking;
 use crate::sums::{Grouping, MergedRecipe, Node, Requirement, Split, Tally};
@@ -68,7 +70,7 @@ pub struct RuleSet {
     coordinators_apart_ms: u64,
     freshness: Option<Freshness>,
     weight_field: Option<String>,
-    secret: distinct::Secret,
+    secret: Option<distinct::Secret>,
     fields: Vec<Field>,
     requirements: Arc<[Requirement]>,
     max_magnitudes: Vec<i64>,
@@ -184,7 +186,7 @@ impl RuleSet {
             coordinators_apart_ms: file::DEFAULT_COORDINATORS_APART_MS,
             freshness: None,
             weight_field: None,
-            secret: distinct::Secret::default(),
+            secret: None,
             fields,
             requirements: Arc::default(),
             max_magnitudes,
@@ -297,11 +299,6 @@ impl RuleSet {
     /// Its keyed rules, each in one grouping.
     pub fn groupings(&self) -> &[Arc<Grouping>] {
         &self.groupings
-    }
-
-    /// Whether the file has a `distinct_secret`.
-    pub fn has_distinct_secret(&self) -> bool {
-        self.secret != distinct::Secret::default()
     }
 
     /// For each of its distinct rules, in order, the values that a batch has.

@@ -47,17 +47,18 @@ impl RuleSet {
     /// The configuration in which `own` is all of one namespace, and the others are as they are here.
     ///
     /// `own` must have no heading for another namespace. If it has neither rules nor fields, its namespace is removed.
+    /// The outcome has yet to get [its secret](Self::with_secret).
     pub fn with_namespace(&self, namespace: &str, own: &Self) -> Result<Self, ConfigError> {
         let mut names = namespaces_in(self.source());
         names.insert(namespace);
         names.remove(DEFAULT_NAMESPACE);
-        let own = match parts(own.source())[0].text {
-            _ if namespace == DEFAULT_NAMESPACE => own.source().to_owned(),
+        let own = match parts(own.written())[0].text {
+            _ if namespace == DEFAULT_NAMESPACE => own.written().to_owned(),
             _ if own.rules.is_empty() && own.fields.is_empty() => String::new(),
-            "" => own.source().to_owned(),
-            _ => format!("{HEADING}{namespace}\n{}", own.source()),
+            "" => own.written().to_owned(),
+            _ => format!("{HEADING}{namespace}\n{}", own.written()),
         };
-        let text_of = |name| if name == namespace { own.clone() } else { namespace_of(self.source(), name) };
+        let text_of = |name| if name == namespace { own.clone() } else { namespace_of(self.written(), name) };
         Self::parse(&join([DEFAULT_NAMESPACE].into_iter().chain(names).map(text_of)))
     }
 

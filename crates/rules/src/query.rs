@@ -51,7 +51,7 @@ impl Query {
     pub fn over(file: &RuleSet) -> Self {
         let mut fields = file.fields().to_vec();
         fields.dedup_by(|later, first| later.name == first.name);
-        Self { fields, window: file::usual_window(file.source()), secret: file.secret, ..Self::default() }
+        Self { fields, window: file::usual_window(file.source()), ..Self::default() }
     }
 
     /// What each site adds up for a rule of `set`. It also has the fields of these `more` names.

@@ -1,6 +1,7 @@
 //! Long-tailed customers on uneven sites, a few of which hover at their limits or are attacked.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use anyhow::anyhow;
 use rand::rngs::SmallRng;
@@ -8,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use safezone_protocol::TICK_MS;
 use safezone_rules::table::{Table, Tables};
 
-use super::{HashPush, Visit, Visits};
+use super::{HashPush, RivalBytes, Visit, Visits};
 use crate::trace::{Shape, Trace};
 use crate::{Options, Report};
 
@@ -17,6 +18,9 @@ const HEADROOM: f64 = 3.0;
 
 /// Of the customers that have such a limit, one in so many hovers at it, and as many are attacked.
 const TROUBLED_ONE_IN: usize = 66;
+
+/// A storm begins so long after the count does, and lasts as long.
+const STORM_TICKS: u64 = 100;
 
 /// This part of the clients use a second site.
 const ROAMING: f64 = 0.1;
@@ -45,6 +49,9 @@ pub struct Market {
     /// The least limit
     #[arg(long, default_value_t = 10_000.0)]
     pub limit: f64,
+    /// How many of the smallest customers are attacked together, 10 s after the count begins. Each crosses within 10 s more
+    #[arg(long, default_value_t = 0)]
+    pub storm: u32,
     /// Seeds the visits
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -57,24 +64,31 @@ fn ranked(rng: &mut SmallRng, count: u32, offset: f64) -> u32 {
 }
 
 impl Market {
-    /// Replays it through the product. With that report come the wire bytes per site and second of [`HashPush`].
-    pub fn replay(&self, threads: usize) -> anyhow::Result<(Report, f64)> {
+    /// Replays it through the product. With that report come the bytes of [`HashPush`].
+    pub fn replay(&self, threads: usize) -> anyhow::Result<(Report, RivalBytes)> {
         let (fill_ticks, ticks) =
             (self.window * 1000 / TICK_MS, (self.window + self.seconds) * 1000 / TICK_MS);
         let shape = Shape { sites: self.sites as usize, fill_ticks, ticks };
         let limits =
             (0..self.customers).map(|customer| (customer, (HEADROOM * self.usual(customer)).round()));
         let limits = Vec::from_iter(limits.take_while(|(_, limit)| *limit > self.limit));
-        // Each has its further clients in a tick, and the tick from which they come.
+        // Each has its further clients in a tick, and the ticks at which they come.
         let troubles = |first: usize, times_limit: f64, from: u64| {
             let extra = move |&(customer, limit): &(u32, f64)| {
-                (customer, (times_limit * limit - self.usual(customer)) / fill_ticks as f64, from)
+                (customer, (times_limit * limit - self.usual(customer)) / fill_ticks as f64, from..ticks)
             };
             limits.iter().skip(first).step_by(TROUBLED_ONE_IN).map(extra)
         };
         let (hovering, attacked) = (troubles(16, 1.0, 0), troubles(49, 3.0, fill_ticks));
+        let storm = (self.customers - self.storm..self.customers).map(|customer| {
+            (
+                customer,
+                1.2 * self.limit / STORM_TICKS as f64,
+                fill_ticks + STORM_TICKS..fill_ticks + 2 * STORM_TICKS,
+            )
+        });
         let (troubles, mut rng) =
-            (Vec::from_iter(hovering.chain(attacked)), SmallRng::seed_from_u64(self.seed));
+            (Vec::from_iter(hovering.chain(attacked).chain(storm)), SmallRng::seed_from_u64(self.seed));
 
         let settings = format!(
             "window = '{}s'\nmax_groups = {}\ntable = 'limits'\nabove = {{ column = 'most', default = {} }}",
@@ -90,7 +104,7 @@ impl Market {
         let report = crate::replay(&mut trace, &Options { tables, threads, ..Options::default() }, drop)?
             .reports
             .remove(0);
-        Ok((report, trace.rival.as_ref().map_or(0.0, HashPush::byte_rate)))
+        Ok((report, trace.rival.as_ref().map(HashPush::bytes).unwrap_or_default()))
     }
 
     /// How many clients a customer has in a window.
@@ -104,10 +118,10 @@ impl Market {
         clippy::cast_sign_loss,
         reason = "they are counts of one tick"
     )]
-    fn visits(&self, rng: &mut SmallRng, troubles: &[(u32, f64, u64)], tick: u64) -> Vec<Visit> {
+    fn visits(&self, rng: &mut SmallRng, troubles: &[(u32, f64, Range<u64>)], tick: u64) -> Vec<Visit> {
         let usual = 0..u64::from(self.rate) * TICK_MS / 1000;
         let mut customers = Vec::from_iter(usual.map(|_| ranked(rng, self.customers, 1.0)));
-        for &(customer, extra, _) in troubles.iter().filter(|(.., from)| *from <= tick) {
+        for &(customer, extra, _) in troubles.iter().filter(|(.., ticks)| ticks.contains(&tick)) {
             customers.extend(std::iter::repeat_n(customer, (extra + rng.random::<f64>()) as usize));
         }
         let mut visits = Vec::new();

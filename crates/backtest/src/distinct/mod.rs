@@ -10,7 +10,7 @@ mod visits;
 use safezone_rules::Rule;
 
 pub(crate) use self::counts::Counts;
-pub use self::rival::HashPush;
+pub use self::rival::{HashPush, RivalBytes};
 pub use self::visits::{Visit, Visits};
 
 /// The first tick whose window holds no record of this one.

@@ -36,6 +36,8 @@ struct Sender {
     known: HashMap<(usize, u64), u64>,
     unsent: Vec<(usize, u64)>,
     wire_bytes: usize,
+    /// Those of the window's first hashes, which a new leader would have to be sent.
+    first_bytes: usize,
 }
 
 impl HashPush {
@@ -51,8 +53,12 @@ impl HashPush {
         self.sites.par_iter_mut().zip(panes).for_each(|(sender, pane)| {
             sender.see(&self.limits, tick, &pane.sightings()[0]);
             if tick.is_multiple_of(self.beat_ticks) {
-                let bytes = wire_bytes(sender.message(tick).len());
+                let bytes = wire_bytes(message(tick, std::mem::take(&mut sender.unsent)).len());
                 sender.wire_bytes += if tick >= self.shape.fill_ticks { bytes } else { 0 };
+            }
+            if tick + 1 == self.shape.fill_ticks {
+                let hashes = sender.known.iter().filter(|(_, until)| **until > tick).map(|(it, _)| *it);
+                sender.first_bytes = wire_bytes(message(tick, hashes.collect()).len());
             }
             if tick.is_multiple_of(TIDY_TICKS) {
                 sender.known.retain(|_, until| *until > tick);
@@ -60,11 +66,26 @@ impl HashPush {
         });
     }
 
-    /// Wire bytes per site per second.
-    pub fn byte_rate(&self) -> f64 {
+    /// What it has sent so far.
+    pub fn bytes(&self) -> RivalBytes {
         let seconds = ((self.shape.ticks - self.shape.fill_ticks) * TICK_MS) as f64 / 1e3;
-        self.sites.iter().map(|it| it.wire_bytes).sum::<usize>() as f64 / self.sites.len() as f64 / seconds
+        let rate = |of: fn(&Sender) -> usize| {
+            self.sites.iter().map(of).sum::<usize>() as f64 / self.sites.len() as f64 / seconds
+        };
+        RivalBytes {
+            running: rate(|it| it.wire_bytes),
+            with_start: rate(|it| it.wire_bytes + it.first_bytes),
+        }
     }
+}
+
+/// Wire bytes per site per second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RivalBytes {
+    /// If its leader has the full window already as the count begins.
+    pub running: f64,
+    /// If its leader starts empty then, as the product's does in a replay.
+    pub with_start: f64,
 }
 
 impl Sender {
@@ -86,16 +107,16 @@ impl Sender {
             }
         }
     }
+}
 
-    /// Keys and hashes are in order, and each is the step from the one before, as in the product's messages.
-    fn message(&mut self, tick: u64) -> Vec<u8> {
-        self.unsent.sort_unstable();
-        let mut last_key = 0;
-        let of_key = |entries: &[(usize, u64)]| {
-            let steps = entries.iter().scan(0, |last, (_, hash)| Some(hash - std::mem::replace(last, *hash)));
-            (entries[0].0 - std::mem::replace(&mut last_key, entries[0].0), Vec::from_iter(steps))
-        };
-        let keys = Vec::from_iter(std::mem::take(&mut self.unsent).chunk_by(|a, b| a.0 == b.0).map(of_key));
-        postcard::to_stdvec(&(tick, keys)).expect("a vector takes any message")
-    }
+/// Keys and hashes are in order, and each is the step from the one before, as in the product's messages.
+fn message(tick: u64, mut hashes: Vec<(usize, u64)>) -> Vec<u8> {
+    hashes.sort_unstable();
+    let mut last_key = 0;
+    let of_key = |entries: &[(usize, u64)]| {
+        let steps = entries.iter().scan(0, |last, (_, hash)| Some(hash - std::mem::replace(last, *hash)));
+        (entries[0].0 - std::mem::replace(&mut last_key, entries[0].0), Vec::from_iter(steps))
+    };
+    let keys = Vec::from_iter(hashes.chunk_by(|a, b| a.0 == b.0).map(of_key));
+    postcard::to_stdvec(&(tick, keys)).expect("a vector takes any message")
 }

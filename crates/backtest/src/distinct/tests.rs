@@ -53,13 +53,21 @@ fn a_large_count_is_right_although_its_clients_use_more_sites_than_the_first_bou
 
 #[test]
 fn a_market_costs_less_than_pushing_its_hashes() {
-    let market =
-        Market { sites: 20, customers: 2000, rate: 30_000, window: 10, seconds: 15, limit: 1000.0, seed: 1 };
+    let market = Market {
+        sites: 20,
+        customers: 2000,
+        rate: 30_000,
+        window: 10,
+        seconds: 15,
+        limit: 1000.0,
+        storm: 0,
+        seed: 1,
+    };
     let (report, rival) = market.replay(2).unwrap();
     assert!(
         report.broken_promises.is_empty() && !report.alert_delays_ms.is_empty(),
         "{:?}",
         report.broken_promises
     );
-    assert!(4.0 * report.byte_rate() < rival, "{} against {rival}", report.byte_rate());
+    assert!(4.0 * report.byte_rate() < rival.running, "{} against {rival:?}", report.byte_rate());
 }

@@ -14,12 +14,12 @@ use safezone_protocol::coordinator::Coordinator;
 use safezone_protocol::store::{OfGroup, OpenIncidents, Rules, StateRow, Stored};
 use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespace_of, namespaces_in};
 use safezone_rules::table::Limits;
-use safezone_rules::{Difference, Rule, RuleSet, split_source};
+use safezone_rules::{Difference, Rule, RuleSet, as_written, split_source};
 
 use super::call::{ApplyQuery, Call, open_incidents};
 use super::{Answer, Api, Shared, aside};
 use crate::json::{Applied, Config, Edit, RunningConfig, Subject, Switch};
-use crate::{capacity, unmatched};
+use crate::{capacity, secret, unmatched};
 
 /// The running configuration, with the files of all namespaces.
 #[utoipa::path(get, path = "/v1/config", operation_id = "running_config", responses(
@@ -30,7 +30,7 @@ pub async fn running(State(api): Shared) -> Answer<RunningConfig> {
     let stored = api.replica.store.stored();
     let store_behind = stored.lacks_an_edit(api.remembered);
     let Stored { rules: Rules { version, set }, .. } = stored;
-    let source = set.file().source().to_owned();
+    let source = set.written().to_owned();
     Ok(Json(RunningConfig { version, source, switches: switches(&set), store_behind }))
 }
 
@@ -101,9 +101,11 @@ pub async fn apply(
         let parse = move || {
             let own = RuleSet::parse_new(&source).map_err(|mistake| mistake.to_string())?;
             // The whole configuration that the store has lost has no heading if it has no other namespace.
-            let is_whole = lost.is_some_and(|(_, lost)| lost.has_rules(own.digest()));
-            let Some(name) = name.filter(|_| !is_whole) else { return Ok((own, None)) };
-            let rules = file.with_namespace(&name, &own).map_err(|mistake| mistake.to_string())?;
+            let is_whole = lost.is_some_and(|(_, lost)| lost.has_rules(own.written_digest()));
+            let secret = secret::of_fleet(&file);
+            let Some(name) = name.filter(|_| !is_whole) else { return Ok((own.with_secret(secret), None)) };
+            let rules =
+                file.with_namespace(&name, &own).map_err(|mistake| mistake.to_string())?.with_secret(secret);
             let beyond = is_limited.then(|| file.changed_beyond(&rules, &name)).flatten();
             Ok((rules, beyond))
         };
@@ -152,7 +154,9 @@ fn is_current(api: &Api, running: &Rules, version: u64, namespace: Option<&str>)
     let now = running.set.file().source();
     let is_alike = |config: &Config| match (split_source(&config.source), namespace) {
         ((file, appendix), _) if file == now => appendix.is_some(),
-        ((file, _), Some(name)) => namespace_of(file, name) == namespace_of(now, name),
+        ((file, _), Some(name)) => {
+            namespace_of(as_written(file), name) == namespace_of(as_written(now), name)
+        }
         (_, None) => false,
     };
     version == running.version || api.replica.store.copy().config(version).is_some_and(is_alike)
@@ -168,7 +172,7 @@ async fn replace(
     let (running, set) = (&before.rules, before.rules.set.clone());
     // A store that has lost edits may have `by` in another order than the sites, and theirs is the one to keep.
     // See `the_saved_rules_mend_a_store_that_began_with_by_in_another_order`.
-    let sites_run_them = before.lineage.lost.is_some_and(|(_, lost)| lost.has_rules(rules.digest()));
+    let sites_run_them = before.lineage.lost.is_some_and(|(_, lost)| lost.has_rules(rules.written_digest()));
     let (tick, is_behind) =
         (api.lead(|machine, now| Ok(machine.now(now).tick())).await?, before.lineage.lost.is_some());
     // The leader works the same out as it stores the rules, for a tick that may be a little later.
@@ -228,7 +232,7 @@ async fn replace(
         api.stored_unless_refused(&before, done).await?;
     }
     let would_mend = |lost: Edition| {
-        lost.digest == before.fleet.edition(tick, rules.digest(), before.tables.digest()).digest
+        lost.digest == before.fleet.edition(tick, rules.written_digest(), before.tables.digest()).digest
             && !before.lineage.maintenance.contains(&lost.since)
     };
     let lost = api.replica.store.stored().lineage.lost;

@@ -156,6 +156,7 @@ impl Trials {
             PreviewRequest { file: Some(file), namespace, skip, query: None, limit: None } => {
                 let own = RuleSet::parse_new(&file).map_err(|mistake| mistake.to_string())?;
                 let running = stored.rules.set.file();
+                let own = own.with_secret(crate::secret::of_fleet(running));
                 let whole = config::namespace_to_replace(namespace, &file).map_err(|error| error.message)?;
                 let whole = whole.map(|name| running.with_namespace(&name, &own)).transpose();
                 let whole = whole.map_err(|mistake| mistake.to_string())?;

@@ -43,7 +43,8 @@ pub(super) fn compile(
     }
     let usual = Query::over(stored.rules.set.file());
     let window = window.unwrap_or(usual.window.clone());
-    let set = Query { value, filter: r#where, sites, by, window, min_records, ..usual }.compile()?;
+    let secret = crate::secret::of_fleet(&stored.rules.set);
+    let set = Query { value, filter: r#where, sites, by, window, min_records, secret, ..usual }.compile()?;
     if set.explain()[0].passes > MAX_PASSES {
         return Err(format!(
             "this query would take over {MAX_PASSES} passes over the records; use fewer tests and terms"

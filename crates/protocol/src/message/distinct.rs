@@ -45,7 +45,17 @@ pub(crate) struct Request {
     pub tick: Option<Tick>,
     /// The places of the entries that leave the list, as gaps.
     dropped: Vec<u128>,
-    added: Vec<(GroupKey, Bound)>,
+    added: Vec<Added>,
+}
+
+/// An entry that joins a list. Every site gets it, so it is short.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Added {
+    /// Its key begins with so many bytes of the one before, and goes on with `rest`.
+    shared: u8,
+    rest: Vec<u8>,
+    /// `None` lets every hash pass.
+    bound: Option<Bound>,
 }
 
 /// For each key of the list, the site's smallest hashes below its bound at one tick.
@@ -77,12 +87,30 @@ pub(crate) struct Shown {
 impl Request {
     pub fn between(old: &List, new: &List, tick: Option<Tick>) -> Self {
         let (dropped, added) = if Arc::ptr_eq(old, new) { Default::default() } else { differences(old, new) };
-        Self { tick, dropped, added }
+        let mut last = &[][..];
+        let added = added.iter().map(|(key, bound)| {
+            let (before, key) = (std::mem::replace(&mut last, key.as_bytes()), key.as_bytes());
+            let shared =
+                before.iter().zip(key).take_while(|(a, b)| a == b).count().try_into().unwrap_or(u8::MAX);
+            Added {
+                shared,
+                rest: key[shared.into()..].into(),
+                bound: Some(*bound).filter(|it| *it < Bound::NONE),
+            }
+        });
+        Self { tick, dropped, added: added.collect() }
     }
 
     /// The list that it makes of the last.
     pub fn applied_to(&self, old: &List) -> Result<List, Malformed> {
-        let list = List::from(patched(old, &self.dropped, self.added.iter().cloned())?);
+        let mut key = Vec::new();
+        let added = self.added.iter().map(|Added { shared, rest, bound }| {
+            key.truncate((*shared).into());
+            key.extend(rest);
+            Some((GroupKey::from_bytes(&key)?, bound.unwrap_or(Bound::NONE)))
+        });
+        let added: Vec<_> = added.collect::<Option<_>>().ok_or(Malformed)?;
+        let list = List::from(patched(old, &self.dropped, added.into_iter())?);
         list.is_sorted_by(|a, b| a.0 < b.0).then_some(list).ok_or(Malformed)
     }
 }

@@ -5,6 +5,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use crate::message::ledger::PACKET_BYTES;
+
 /// A message that may be a repeat brings the last chunk again if that had at most this many bytes. Most losses then cost
 /// no round trip, and probes on every route cannot multiply the load of a line that is only slow.
 const REPEATED_BYTES: u64 = 256;
@@ -260,6 +262,11 @@ impl Stream {
     /// Whether the other end has written bytes that have not come.
     pub fn lacks_bytes(&self) -> bool {
         self.received < self.announced
+    }
+
+    /// Whether its first bytes wait for a wider window than this. See [`PACKET_BYTES`].
+    pub fn is_withheld_under(&self, window: u64) -> bool {
+        self.sent == 0 && window <= PACKET_BYTES as u64 && self.unacked() > window
     }
 
     /// Whether a chunk would have new bytes within this window, or ask for lost ones.

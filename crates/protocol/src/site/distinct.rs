@@ -109,8 +109,9 @@ impl HashStreams {
     ) -> Vec<(RuleIndex, HashReport)> {
         let section = |((_, fingerprint), it): (&(CoordinatorId, u64), &mut Sender)| {
             (it.asker == asker).then_some(())?;
-            (std::mem::take(&mut it.is_due) || complete || it.stream.has_news(it.window)).then_some(())?;
-            let mut chunk = it.stream.chunk(it.window, most, complete);
+            let window = it.usable_window();
+            (std::mem::take(&mut it.is_due) || complete || it.stream.has_news(window)).then_some(())?;
+            let mut chunk = it.stream.chunk(window, most, complete);
             // No stream is that long, so the leader gives this one up too.
             chunk.received = if it.is_broken { u64::MAX } else { chunk.received };
             Some((index_of(rules, *fingerprint)?, HashReport { stream: it.id, start: it.start, chunk }))
@@ -127,6 +128,10 @@ fn index_of(rules: &RuleSet, fingerprint: u64) -> Option<RuleIndex> {
 type Source<'a> = (RuleIndex, &'a Rule, &'a History);
 
 impl Sender {
+    fn usable_window(&self) -> u64 {
+        if self.stream.is_withheld_under(self.window) { 0 } else { self.window }
+    }
+
     fn take(&mut self, chunk: &Chunk) {
         self.is_broken = self.is_broken || self.read(chunk).is_err();
         self.is_due |= self.is_broken;
@@ -138,7 +143,7 @@ impl Sender {
             self.requests.push_back(decode(&frame)?);
         }
         // The leader waits for an acknowledgement before it sends the rest.
-        self.is_due |= chunk.backlog > 0 || self.stream.has_news(self.window);
+        self.is_due |= chunk.backlog > 0 || self.stream.has_news(self.usable_window());
         Ok(())
     }
 

@@ -325,7 +325,7 @@ impl Stored {
         let mut lineage = Lineage::clone(&self.lineage);
         let since = lineage.current().map_or(Tick(0), |last| last.since);
         lineage.maintenance = self.fleet.maintenance_ticks(&self.rules.set);
-        lineage.note_edit(self.fleet.edition(since, self.rules.set.file().digest(), self.tables.digest()));
+        lineage.note_edit(self.fleet.edition(since, self.rules.set.written_digest(), self.tables.digest()));
         Arc::new(lineage)
     }
 

@@ -22,10 +22,9 @@ pub(crate) use self::query::{compile_query, usual_window};
 use self::rules::{RuleEntry, Rules};
 pub use self::sources::SourcePolicy;
 use crate::compile::Dialect;
-use crate::distinct::Secret;
 use crate::error::Mistake;
 use crate::sums::Requirement;
-use crate::{Field, Rule, RuleSet, duration};
+use crate::{Field, Rule, RuleSet, duration, secret};
 
 const DEFAULT_WINDOW_TICKS: u64 = 6000;
 const DEFAULT_LEASE_MS: u64 = 10_000;
@@ -61,9 +60,6 @@ struct File {
     duration_field: Option<Text>,
     duration_unit: Option<Text>,
     weight_field: Option<Text>,
-    // Without it, hashes have a key that anybody can look up. That changes no verdict under a limit of up to 16,384. Under
-    // a higher one, visitors who choose their own values could keep them out of the sample. See journal/distinct-counts.md.
-    distinct_secret: Option<Text>,
     #[serde(default)]
     fields: BTreeMap<Text, FieldEntry>,
     #[serde(skip)]
@@ -81,10 +77,6 @@ impl File {
         self.window.as_ref().map_or(Ok(DEFAULT_WINDOW_TICKS), window_ticks)
     }
 
-    fn secret(&self) -> Secret {
-        self.distinct_secret.as_ref().map(|text| Secret::of(text.get_ref())).unwrap_or_default()
-    }
-
     fn unseen_for_ms(&self) -> Result<u64, Mistake> {
         self.unseen_for.as_ref().map_or(Ok(DEFAULT_UNSEEN_FOR_MS), duration_ms)
     }
@@ -92,7 +84,8 @@ impl File {
 
 /// The set of the rules in a file, or the first mistake of each part that has one.
 pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mistake>> {
-    if source.len() > MAX_FILE_BYTES {
+    let (written, secret) = secret::split(source);
+    if written.len() > MAX_FILE_BYTES {
         let message = format!("the file is larger than {} KiB", MAX_FILE_BYTES >> 10);
         return Err(vec![Mistake::new(&(0..0), message, format!("every site gets a copy; {USE_BY}"))]);
     }
@@ -117,17 +110,10 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
     let freshness = freshness::check(&file).map_err(|m| vec![m])?;
     file.weight_field.iter().try_for_each(fields::check_path).map_err(|m| vec![m])?;
 
-    if let Some(text) = file.distinct_secret.as_ref().filter(|text| text.get_ref().is_empty()) {
-        return Err(vec![Mistake::new(
-            &text.span(),
-            "the secret is empty",
-            "make one, as with `openssl rand -hex 16`",
-        )]);
-    }
     let mut compiled = Rules::new(source, &fields, window_ticks, dialect)
         .with_lease(lease_ms)
         .with_unseen_for(unseen_for_ms)
-        .with_secret(file.secret());
+        .with_secret(secret.unwrap_or_default());
     let rules =
         all(file.rule.iter().map(|entry| compiled.over(visible.to(entry.namespace.as_ref())).add(entry)))?;
     Ok(RuleSet {
@@ -136,7 +122,7 @@ pub(crate) fn parse(source: &str, dialect: Dialect) -> Result<RuleSet, Vec<Mista
         freshness,
         source_policy: sources::check(&file).map_err(|m| vec![m])?,
         weight_field: file.weight_field.as_ref().map(|path| path.get_ref().clone()),
-        secret: file.secret(),
+        secret,
         requirements,
         ..RuleSet::new(source.into(), lease_ms, fields, rules)
     })
@@ -169,7 +155,7 @@ pub(crate) fn compile_over(
     }
     let mut compiled = Rules::new(source, fields, file.window_ticks().ok()?, Dialect::Current)
         .with_unseen_for(file.unseen_for_ms().ok()?)
-        .with_secret(file.secret());
+        .with_secret(secret::split(source).1.unwrap_or_default());
     let wanted = file.rule.iter().filter(|entry| is_wanted(entry.name.get_ref()));
     wanted.map(|entry| compiled.over(visible.to(entry.namespace.as_ref())).add(entry).ok()).collect()
 }

@@ -1,5 +1,6 @@
 //! `distinct(field)`.
 
+use safezone_rules::distinct::Secret;
 use safezone_rules::{Batch, RuleSet};
 
 use crate::{ABSENT, FIELDS, compile, parse, value};
@@ -27,16 +28,20 @@ fn a_record_counts_if_it_has_the_field_and_passes_the_filter_and_has_a_weight() 
 }
 
 #[test]
-fn a_secret_changes_the_sums_of_a_distinct_rule_and_of_no_other() {
-    let fingerprints = |top: &str| {
-        let rules = "rule = [{ name = 'a', value = 'distinct(x)', above = 1 }, { name = 'b', value = 'sum(x)', above = 1 }]";
-        let rules = RuleSet::parse(&format!("{top}\n{rules}\n{FIELDS}")).unwrap();
-        [0, 1].map(|index| rules.rules()[index].sums_fingerprint)
+fn a_secret_changes_the_sums_of_a_distinct_rule_and_of_no_other_and_leaves_the_file_as_written() {
+    let file = |value: &str| {
+        format!(
+            "rule = [{{ name = 'a', value = '{value}', above = 1 }}, {{ name = 'b', value = 'sum(x)', above = 1 }}]\n{FIELDS}"
+        )
     };
-    let (without, with) = (fingerprints(""), fingerprints("distinct_secret = 'of this fleet'"));
-    assert!(without[0] != with[0] && without[1] == with[1]);
-    assert!(
-        RuleSet::parse("distinct_secret = ''")
-            .is_err_and(|error| error.to_string().contains("secret is empty"))
-    );
+    let with = |value: &str, byte: u8| RuleSet::parse(&file(value)).unwrap().with_secret(Secret([byte; 16]));
+    let (one, other) = (with("distinct(x)", 1), with("distinct(x)", 2));
+    let are_alike =
+        |index: usize| one.rules()[index].sums_fingerprint == other.rules()[index].sums_fingerprint;
+    assert_eq!([0, 1].map(are_alike), [false, true]);
+    assert_eq!((one.written(), one.written_digest()), (&*file("distinct(x)"), other.written_digest()));
+    assert_eq!(RuleSet::parse(one.source()).unwrap().secret(), Some(Secret([1; 16])));
+    // A file cannot bring a secret of its own.
+    assert_eq!(one.with_secret(Secret([2; 16])).source(), other.source());
+    assert_eq!(with("count()", 1).source(), file("count()"));
 }

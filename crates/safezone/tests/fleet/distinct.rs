@@ -10,7 +10,6 @@ use crate::harness::{BINARY, any_coordinator, audit, client, on_etcd, safezone};
 use crate::pages::chain::PATIENCE;
 
 const CONFIG: &str = "lease = '3s'
-distinct_secret = 'of this test'
 rule = [
     { name = 'clients', value = 'distinct(client)', by = ['customer'], above = 100 },
     { name = 'paths', value = 'distinct(path)', above = 40000 },

@@ -31,18 +31,14 @@ fn check_warns_of_more_keys_than_a_rule_has_room_for() {
 }
 
 #[test]
-fn check_warns_of_a_distinct_limit_that_is_too_small_for_silence_or_too_large_to_go_without_a_secret() {
-    let warnings = |top: &str, limit: u32| {
+fn check_warns_of_a_distinct_limit_that_is_too_small_for_silence() {
+    let is_warned_of = |limit: u32| {
         let rule = format!("[[rule]]\nname = 'r'\nvalue = 'distinct(c)'\nabove = {limit}");
-        let (passed, said) = on_text("check", &format!("{top}\nfields.c.type = 'string'\n{rule}"));
+        let (passed, said) = on_text("check", &format!("fields.c.type = 'string'\n{rule}"));
         assert!(passed, "{said}");
-        ["sites cannot stay silent", "set `distinct_secret`"].map(|words| said.contains(words))
+        said.contains("sites cannot stay silent")
     };
-    assert_eq!([warnings("", 1599), warnings("", 1600)], [[true, false], [false, false]]);
-    assert_eq!(
-        [warnings("", 16_385), warnings("distinct_secret = 's'", 16_385)],
-        [[false, true], [false, false]]
-    );
+    assert_eq!([1599, 1600].map(is_warned_of), [true, false]);
 }
 
 #[test]

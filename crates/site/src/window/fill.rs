@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::generation::{Generation, SavedGeneration, SavedReach};
 use super::keyed::Tables;
 use super::saved_parts::{MAX_COUNT, RuleSets};
-use super::{Distinct, Pane, UnseenGaps};
+use super::{Distinct, Pane, Reserves, UnseenGaps};
 
 /// Asked for by [`Window::wanted_fill`](super::Window::wanted_fill), built at leisure on any thread, and
 /// handed back to [`Window::handle_filled`](super::Window::handle_filled).
@@ -19,6 +19,7 @@ pub struct Fill {
     pub(super) generation: Generation,
     pub(super) tables: Tables,
     pub(super) distinct: Distinct,
+    reserves: Reserves,
     ticks: Range<Tick>,
     /// The rules that are waiting for it, by index.
     waiting: Vec<usize>,
@@ -37,10 +38,18 @@ pub(super) struct SavedFill {
 }
 
 impl Fill {
-    pub(super) fn new(rules: Arc<RuleSet>, waiting: Vec<usize>, ticks: Range<Tick>) -> Self {
+    pub(super) fn new(
+        rules: Arc<RuleSet>,
+        waiting: Vec<usize>,
+        ticks: Range<Tick>,
+        reserves: Reserves,
+    ) -> Self {
+        let mut distinct = Distinct::new(&rules);
+        distinct.reserve(&rules, &reserves);
         Self {
             tables: Tables::apart(&rules),
-            distinct: Distinct::new(&rules),
+            distinct,
+            reserves,
             generation: Generation::new(rules, Tick(0)),
             ticks,
             waiting,
@@ -56,6 +65,7 @@ impl Fill {
         self.generation = Generation::new(Arc::new(self.generation.rules.only(&self.waiting)), Tick(0));
         self.tables = std::mem::take(&mut self.tables).only(&self.generation.rules);
         self.distinct = Distinct::new(&self.generation.rules);
+        self.distinct.reserve(&self.generation.rules, &self.reserves);
     }
 
     /// The fill to build in place of this empty one, if its gaps say that the log lacks the exact value of a field.
@@ -115,6 +125,7 @@ impl Fill {
             generation,
             tables: Tables::default(),
             distinct: Distinct::default(),
+            reserves: Reserves::default(),
             ticks,
             waiting: Vec::new(),
             gaps,

@@ -64,5 +64,6 @@ impl Window {
         let rules = Arc::clone(self.rules());
         self.reserves = earlier.follow(&rules);
         self.reserves.give_to(&mut self.tables, &rules, self.tick);
+        self.distinct.reserve(&rules, &self.reserves);
     }
 }

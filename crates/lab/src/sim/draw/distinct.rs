@@ -21,9 +21,8 @@ pub fn add(plan: &mut Plan, config: &mut Config) {
     }
     let fields = config.settings["fields"].as_table_mut().expect("the story has fields");
     fields.extend(toml! { client = { type = "number" } });
-    if dice.one_in(2) {
-        config.settings.insert("distinct_secret".into(), "drawn".into());
-    }
+    // This roll keeps each seed the plan that it has always been.
+    dice.one_in(2);
     let is_of_customers =
         |rule: &&mut Table| rule["name"].as_str().is_some_and(|it| it.starts_with(RULE_PREFIX));
     for (nth, rule) in config.rules.iter_mut().filter(is_of_customers).enumerate() {

@@ -16,7 +16,7 @@ use super::spared::Spared;
 use crate::message::RuleIndex;
 use crate::message::ledger::{
     Answer, Bucket, Chunk, Direction, Entry, Frame, LEAST_PIECE, Layout, LedgerOrder, LedgerReport,
-    LimitsChange, MAX_RESERVED, PACKET_BYTES, Reply, Request, Resumption, StreamId, Terms, Update, Window,
+    LimitsChange, MAX_RESERVED, Reply, Request, Resumption, StreamId, Terms, Update, Window,
 };
 use crate::message::stream::Malformed;
 use crate::site::history::{History, SealedTable};
@@ -366,9 +366,7 @@ impl Sender {
 
     fn usable_window(&self) -> u64 {
         let Some(SiteLine { stream, .. }) = &self.line else { return 0 };
-        // See `PACKET_BYTES`.
-        let is_withheld =
-            stream.sent() == 0 && self.window <= PACKET_BYTES as u64 && stream.unacked() > self.window;
+        let is_withheld = stream.is_withheld_under(self.window);
         if is_withheld { 0 } else { self.window.max(self.storm_end.saturating_sub(stream.acked())) }
     }
 

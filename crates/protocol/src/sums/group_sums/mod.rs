@@ -80,11 +80,23 @@ impl GroupSums {
 
     /// The same table without the groups in these slots, which it then has had no room for.
     pub fn without(mut self, slots: &[usize]) -> Self {
-        let hashes = slots.iter().filter_map(|slot| Some(KeySet::hash(self.key(*slot)?.as_bytes())));
-        let keys = if slots.len() > KeySet::MAX_KEYS { KeySet::ALL } else { KeySet::of(hashes) };
-        self.turned_away = KeySet::union([&self.turned_away, &keys]).as_list();
+        let keys = || slots.iter().filter_map(|slot| Some(self.key(*slot)?.as_bytes()));
+        let voids_reserve = keys().any(|key| self.reserve.0.get(key).is_some());
+        let listed =
+            KeySet::union([&self.turned_away, &KeySet::of(keys().take(KeySet::MAX_KEYS).map(KeySet::hash))]);
+        if slots.len() <= KeySet::MAX_KEYS && listed.hashes().is_some() {
+            self.turned_away = listed;
+        } else {
+            let filter_of = |some: &[&[u8]]| {
+                let mut filter = KeyFilter::default();
+                some.iter().for_each(|key| _ = filter.insert(KeyBits::of(key)));
+                filter
+            };
+            let filters = Vec::from_iter(Vec::from_iter(keys()).chunks(KeyFilter::CAPACITY).map(filter_of));
+            self.unlisted.extend(filters);
+        }
         slots.iter().for_each(|slot| Arc::make_mut(&mut self.present).remove(*slot));
-        Self { reserve: Default::default(), ..self }
+        if voids_reserve { Self { reserve: Default::default(), ..self } } else { self }
     }
 
     /// The slots whose keys another table does not have there.

@@ -7,7 +7,6 @@ use safezone_backtest::estimate::{Estimate, Load};
 use safezone_backtest::table_files::TableFiles;
 use safezone_protocol::TICK_MS;
 use safezone_protocol::timing::{PROMISE_MS, Schedule};
-use safezone_rules::distinct::EXACT;
 use safezone_rules::{Rule, RuleSet};
 use serde_json::json;
 
@@ -61,9 +60,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             rule.name
         );
     }
-    for rule in rules.rules().iter().filter(|rule| rule.is_distinct()) {
-        doubts_about_distinct(&rules, rule, args.sites)
-            .for_each(|it| eprintln!("warning: `{}` {it}", rule.name));
+    for rule in rules.rules().iter().filter(|rule| is_too_low_for_silence(rule, args.sites)) {
+        eprintln!(
+            "warning: `{}` has a limit under twice the number of sites ({}, see --sites), so sites cannot stay silent: it stays exact, and costs what it does at its busiest",
+            rule.name, args.sites
+        );
     }
     let explained = rules.explain().into_iter().zip(estimates);
     if args.json {
@@ -110,20 +111,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(writeln!(out, ".\n`safezone backtest` measures the traffic on your own logs.")?)
 }
 
-fn doubts_about_distinct(rules: &RuleSet, rule: &Rule, sites: u32) -> impl Iterator<Item = String> {
-    let limit = rule.default_limit().threshold();
-    let is_small = limit.is_some_and(|it| it < 2.0 * f64::from(sites))
-        && !rule.by_names.iter().any(|it| it == "site.name");
-    let may_be_large = rule.has_own_limits() || limit.is_some_and(|it| it > EXACT as f64);
-    let doubts = [
-        is_small.then(|| format!(
-            "has a limit under twice the number of sites ({sites}, see --sites), so sites cannot stay silent: it stays exact, and costs what it does at its busiest"
-        )),
-        (may_be_large && !rules.has_distinct_secret()).then(|| format!(
-            "estimates counts of over {EXACT} from a sample, which anybody can work out and stay out of; set `distinct_secret` to a random text"
-        )),
-    ];
-    doubts.into_iter().flatten()
+/// Whether a distinct count's limit leaves each site a share of under two values.
+fn is_too_low_for_silence(rule: &Rule, sites: u32) -> bool {
+    rule.is_distinct()
+        && rule.default_limit().threshold().is_some_and(|it| it < 2.0 * f64::from(sites))
+        && !rule.by_names.iter().any(|it| it == "site.name")
 }
 
 /// What `coordinators_apart` and the lease come to.

@@ -3,6 +3,7 @@
 //! Such a rule has panes or a table like any other, which give it its records, keys and batches. Its second sum is a
 //! placeholder there. Here it has a set of hashes for each key, whose count takes that sum's place as a tick is sealed.
 
+mod room;
 mod saved;
 mod set;
 mod sets;
@@ -14,8 +15,10 @@ use safezone_protocol::{Caveat, Gap, GroupSums, PagedIntegers, SealedTick, Sets,
 use safezone_rules::distinct::{Bound, COUNT_SUM, Sightings};
 use safezone_rules::{Rule, RuleSet};
 
+use self::room::Room;
 pub use self::saved::SavedDistinct;
-use self::sets::{KeySets, Room};
+use self::sets::KeySets;
+
 use super::keyed::budget;
 use super::lookback::round_up;
 use super::{Lookback, Reserves, Stamp, UnseenGaps};
@@ -118,8 +121,18 @@ impl Distinct {
         }
     }
 
+    /// Tells the sets which keys the leader has named.
+    pub fn reserve(&mut self, rules: &RuleSet, reserves: &Reserves) {
+        for entry in &self.0 {
+            let rule = &rules.rules()[entry.index];
+            let named = reserves.0.get(&(rule.name.clone(), rule.is_incoming)).cloned();
+            entry.sets.lock().name(named.unwrap_or_default(), rule.watches_only_listed());
+        }
+    }
+
     /// Gives a tick its distinct counts, and the sets behind them.
     pub fn seal(&mut self, sealed: &mut SealedTick, reserves: &Reserves) {
+        self.reserve(&sealed.rules, reserves);
         for entry in &mut self.0 {
             let (rule, tick) = (&sealed.rules.rules()[entry.index], sealed.tick);
             if !rule.is_keyed() {
@@ -127,9 +140,7 @@ impl Distinct {
                 sets.seal(tick, entry.kept_ticks, |_, _| {});
                 sealed.sums[rule.range.start + COUNT_SUM] = sets.count_of(&[]).into();
             } else if let Some((_, table)) = sealed.groups.iter_mut().find(|(rule, _)| *rule == entry.index) {
-                let named = reserves.0.get(&(rule.name.clone(), rule.is_incoming));
-                let named = named.into_iter().flat_map(|keys| keys.iter()).map(|key| key.as_bytes());
-                entry.sets.lock().admit_named(named, tick, entry.room);
+                entry.sets.lock().admit_named(tick, entry.room);
                 *table = entry.count_groups(table, tick).into();
             } else {
                 continue;

@@ -4,14 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use safezone_protocol::{Bounds, Dictionary, Tick};
+use safezone_rules::GroupKey;
 use safezone_rules::distinct::{Bound, Sightings};
 
+use super::room::{Room, Tenants};
 use super::set::{Readable, Set};
 use super::waiting::{Waiter, Waiting};
 use crate::window::keyed::turned_away::TurnedAway;
-
-/// What a key takes beside its text and its entries.
-const KEY_BYTES: usize = 128;
 
 /// The keys that wait for a set may take this part of the room on top of it, up to so many bytes.
 const WAITING_PART: usize = 4;
@@ -26,7 +25,7 @@ pub(super) struct KeySets {
     counts: Vec<(u64, Tick)>,
     /// The sealed ticks that it has counted and can still be read at, in order.
     readable: VecDeque<Tick>,
-    entry_bytes: usize,
+    tenants: Tenants,
     /// The keys that have had records and no set.
     pub refused: TurnedAway,
     /// A checkpoint lacks it.
@@ -35,28 +34,21 @@ pub(super) struct KeySets {
     pub whole_from: Tick,
 }
 
-/// What a rule's sets may take.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Room {
-    pub bytes: usize,
-    pub key_bytes: usize,
-}
-
 impl KeySets {
     /// Adds records that are in the window from `now` until a later tick.
     ///
     /// New keys may take half of the room, so that a flood of them leaves the others theirs. Beyond that a key waits until it
     /// has shown that it is busy, or the leader names it. Once all of the room is taken, only sets that are smaller than an
-    /// equal part of that half still grow.
+    /// equal part of that half still grow. [`Tenants`] says what counts as taken.
     pub fn add(&mut self, sightings: &Sightings, (now, until): (Tick, Tick), room: Room) {
         let keys = Vec::from_iter(sightings.keys());
         let mut ids = Vec::from_iter(self.keys.find_all(&keys).into_iter().map(|id| Some(id? as usize)));
-        let is_full = self.bytes() > room.bytes;
-        let most_bytes = if is_full { room.bytes / 2 / self.keys.keys().max(1) } else { usize::MAX };
+        let most_bytes = self.tenants.most_bytes(room);
         // The table of groups says that it leaves out the keys that are too long.
         for &(row, hash) in sightings.hashes().iter().filter(|(row, _)| keys[*row].len() <= room.key_bytes) {
             ids[row] = ids[row].or_else(|| self.let_in(keys[row], (hash, until), now, room));
             let Some(id) = ids[row] else { continue };
+            let most_bytes = most_bytes[usize::from(self.tenants.is_spare(id))];
             self.change(id, |set, readable| match set.bytes() < most_bytes {
                 true => set.add(hash, until, now, readable),
                 false => set.whole_from = set.whole_from.max(until),
@@ -66,8 +58,8 @@ impl KeySets {
 
     /// The id of a key that has one more value, unless it must wait with that.
     fn let_in(&mut self, key: &[u8], (hash, until): (u64, Tick), now: Tick, room: Room) -> Option<usize> {
-        let waiter = self.waiting.take(key);
-        if waiter.is_none() && (self.bytes() <= room.bytes / 2 || self.keys.find(key).is_some()) {
+        let (waiter, taken) = (self.waiting.take(key), self.tenants.taken_for(key));
+        if waiter.is_none() && (taken <= room.bytes / 2 || self.keys.find(key).is_some()) {
             return Some(self.admit(key));
         }
         let mut waiter =
@@ -75,7 +67,7 @@ impl KeySets {
         waiter.hashes.retain(|(_, until)| *until > now);
         waiter.add(hash, until);
         let is_busy = waiter.hashes.len() as u64 >= Bounds::BUSY_RECORDS;
-        if self.bytes() <= room.bytes / 4 * if is_busy { 3 } else { 2 } {
+        if taken <= room.bytes / 4 * if is_busy { 3 } else { 2 } {
             return Some(self.admit_waiter(key, waiter, now));
         }
         self.refused.add(key, now, until);
@@ -96,11 +88,18 @@ impl KeySets {
         id
     }
 
-    /// Gives a set to each of these keys that is waiting for one. Call it before `tick` is sealed.
-    pub fn admit_named<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>, tick: Tick, room: Room) {
-        let has_waiters = tick < self.whole_from;
-        for key in keys.take_while(|_| has_waiters) {
-            if self.bytes() <= room.bytes
+    /// The leader has named these keys, and the rule may watch no others.
+    pub fn name(&mut self, named: Arc<[GroupKey]>, watches_no_others: bool) {
+        let sets = self.sets.iter().enumerate();
+        let sets = sets.filter_map(|(id, set)| Some((id, self.keys.key(id)?, set.as_ref()?.bytes())));
+        self.tenants.name(named, watches_no_others, sets);
+    }
+
+    /// Gives a set to each named key that is waiting for one. Call it before `tick` is sealed.
+    pub fn admit_named(&mut self, tick: Tick, room: Room) {
+        let (named, has_waiters) = (self.tenants.named().clone(), tick < self.whole_from);
+        for key in named.iter().map(GroupKey::as_bytes).take_while(|_| has_waiters) {
+            if self.tenants.taken_for(key) <= room.bytes
                 && let Some(waiter) = self.waiting.take(key)
             {
                 self.admit_waiter(key, waiter, tick);
@@ -116,6 +115,7 @@ impl KeySets {
             self.counts.resize(id + 1, (0, Tick(u64::MAX)));
         }
         if self.sets[id].is_none() {
+            self.tenants.enter(id, key);
             let whole_from = self.refused.whole_from(key);
             self.change(id, |set, _| set.whole_from = whole_from);
         }
@@ -127,11 +127,11 @@ impl KeySets {
         let ends = self.readable.front().zip(self.readable.back());
         let readable = ends.map(|(&first, &last)| Readable { first, last }).unwrap_or_default();
         let shared = self.sets[id].get_or_insert_default();
-        self.entry_bytes -= shared.bytes();
+        let before = shared.bytes();
         let set = Arc::make_mut(shared);
         let outcome = change(set, readable);
-        (self.entry_bytes, self.whole_from) =
-            (self.entry_bytes + set.bytes(), self.whole_from.max(set.whole_from));
+        self.tenants.resize(id, before, set.bytes());
+        self.whole_from = self.whole_from.max(set.whole_from);
         self.counts[id].1 = Tick(0);
         outcome
     }
@@ -149,7 +149,12 @@ impl KeySets {
             self.counts[id] = (count, due.unwrap_or(Tick(u64::MAX)));
             self.keys.key(id).filter(|_| count != before).into_iter().for_each(|key| changed(key, count));
             if due.is_none() {
-                self.entry_bytes -= self.sets[id].take().map_or(0, |set| set.bytes());
+                let set = self.sets[id].take();
+                self.keys
+                    .key(id)
+                    .zip(set)
+                    .into_iter()
+                    .for_each(|(key, set)| self.tenants.leave(id, key, set.bytes()));
                 self.keys.remove(id);
             }
         }
@@ -225,7 +230,8 @@ impl KeySets {
     }
 
     /// The memory that it takes.
+    #[cfg(test)]
     pub fn bytes(&self) -> usize {
-        self.entry_bytes + self.keys.key_bytes() + KEY_BYTES * self.keys.keys()
+        self.tenants.bytes()
     }
 }

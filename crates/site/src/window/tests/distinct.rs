@@ -196,3 +196,47 @@ fn after_a_flood_of_keys_a_busy_or_named_one_still_gets_a_set_with_all_its_value
     window.reserve(window.rules().rules()[0].fingerprint, [GroupKey::new(["named"])].into());
     assert_eq!(counts(&mut window, 1010), [Some(150), Some(3), None]);
 }
+
+#[test]
+fn keys_that_a_table_does_not_list_take_no_room_from_those_that_it_does() {
+    keyed::budget::MAX_BYTES_OF_TEST.set(Some(4 << 20));
+    let settings = "by = ['key']\ntable = 'tiers'\nabove.column = 'most'";
+    let rules = RuleSet::parse(&format!(
+        "fields = {{ key.type = 'string', x.type = 'number', y.type = 'number' }}\n[[rule]]\nname = 'r'\nvalue = 'distinct(x)'\n{settings}"
+    ));
+    let mut window = Window::new(rules.unwrap().into(), LogId(1));
+    let reserve = |window: &mut Window, keys: &[&str]| {
+        window.reserve(
+            window.rules().rules()[0].fingerprint,
+            keys.iter().map(|key| GroupKey::new([key])).collect(),
+        );
+    };
+    reserve(&mut window, &["early", "late"]);
+    window.seal(Tick(1000), |_, _| true);
+    let of =
+        |key: &'static str, values: std::ops::Range<i64>| values.map(move |value| (key.to_owned(), value));
+    push(&mut window, 1001, of("early", 0..10).chain(of("unlisted", 0..7)));
+    for batch in 0..40 {
+        push(&mut window, 1002, (0..10_000).map(|nth| (format!("junk-{}", nth % 100), batch * 10_000 + nth)));
+    }
+    push(&mut window, 1003, of("early", 0..16_000).chain(of("late", 0..16_000)));
+    reserve(&mut window, &["early", "late", "unlisted"]);
+    let sealed = window.seal(Tick(1005), |_, _| true);
+    let counts = ["early", "late", "unlisted", "junk-1"].map(|key| count(&sealed, 0, &GroupKey::new([key])));
+    assert_eq!(counts, [Some(16_000), Some(16_000), Some(7), None]);
+    assert!(window.distinct.bytes() < 3 << 20);
+}
+
+#[test]
+fn more_keys_without_a_set_than_a_site_can_list_leave_the_others_out_of_doubt() {
+    keyed::budget::MAX_BYTES_OF_TEST.set(Some(40 << 20));
+    let mut window =
+        Window::new(rules(&[("distinct(x)", 50, "by = ['key']\nmax_groups = 400000")]), LogId(1));
+    push(&mut window, 1001, (0..350_000).map(|nth| (nth.to_string(), 1)));
+    let sealed = window.seal(Tick(1005), |_, _| true);
+    let table = &sealed.groups[0].1;
+    assert_eq!(
+        [&b"349999"[..], b"elsewhere"].map(|key| table.may_lack(key) && table.find(key).is_none()),
+        [true, false]
+    );
+}
