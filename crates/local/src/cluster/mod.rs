@@ -82,14 +82,16 @@ impl Cluster {
 
     /// Chooses addresses and command lines, which may be changed before [`Self::launch`].
     pub fn lay_out(spec: Spec) -> anyhow::Result<Self> {
-        safezone_rules::RuleSet::parse(&spec.config)?;
+        // With one secret in the file that all nodes start on, no site has to begin a distinct count twice.
+        let rules = safezone_rules::RuleSet::parse(&spec.config)?
+            .with_secret(safezone_rules::distinct::Secret(rand::random()));
         let (dir, scratch) = directory(spec.dir.as_deref())?;
         let claim = File::open(&dir)?;
         ensure!(claim.try_lock().is_ok(), "another cluster is running in {}", dir.display());
         let _ = fs::remove_file(dir.join(MANIFEST));
         let config = dir.join("safezone.toml");
         let apart_ms = spec.coordinator_round_trip.as_millis().try_into()?;
-        fs::write(&config, safezone_rules::with_coordinators_apart(&spec.config, apart_ms))
+        fs::write(&config, safezone_rules::with_coordinators_apart(rules.source(), apart_ms))
             .with_context(|| format!("cannot write {}", config.display()))?;
         let launcher = Launcher { binary: std::path::absolute(&spec.binary)?, config, dir };
         let mut cluster = Self {

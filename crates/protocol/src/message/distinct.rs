@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 use safezone_rules::GroupKey;
-use safezone_rules::distinct::{Bound, HASH_BITS, HASH_END, KEPT};
+use safezone_rules::distinct::{Bound, HASH_BITS, KEPT};
 use serde::{Deserialize, Serialize};
 
 use super::stream::{Chunk, Malformed};
@@ -35,8 +35,32 @@ pub struct HashReport {
     pub chunk: Chunk,
 }
 
-/// The keys whose hashes are wanted, in order. That of a rule with no keys is empty.
-pub(crate) type List = Arc<[(GroupKey, Bound)]>;
+/// The keys whose hashes are wanted, in the order of their numbers.
+pub(crate) type List = Arc<[Listed]>;
+
+/// A key whose hashes are wanted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Listed {
+    /// It stands for the key in answers, and never for another.
+    pub number: u64,
+    /// That of a rule with no keys is empty.
+    pub key: GroupKey,
+    #[serde(with = "short_bound")]
+    pub bound: Bound,
+}
+
+/// Most keys have no bound, and every site is sent each key.
+mod short_bound {
+    use super::{Bound, Deserialize, Serialize};
+
+    pub fn serialize<S: serde::Serializer>(bound: &Bound, serializer: S) -> Result<S::Ok, S::Error> {
+        Some(*bound).filter(|it| *it < Bound::NONE).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Bound, D::Error> {
+        Ok(Option::<Bound>::deserialize(deserializer)?.map_or(Bound::NONE, |it| it.min(Bound::NONE)))
+    }
+}
 
 /// Changes the list. From then on the site also answers for each judged tick unasked, in reports that it sends anyway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,17 +69,7 @@ pub(crate) struct Request {
     pub tick: Option<Tick>,
     /// The places of the entries that leave the list, as gaps.
     dropped: Vec<u128>,
-    added: Vec<Added>,
-}
-
-/// An entry that joins a list. Every site gets it, so it is short.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Added {
-    /// Its key begins with so many bytes of the one before, and goes on with `rest`.
-    shared: u8,
-    rest: Vec<u8>,
-    /// `None` lets every hash pass.
-    bound: Option<Bound>,
+    added: Vec<Listed>,
 }
 
 /// For each key of the list, the site's smallest hashes below its bound at one tick.
@@ -80,38 +94,45 @@ pub(crate) struct Changes {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Shown {
     list: List,
-    /// In order. Each is a key's place in the list, and then a hash.
+    /// In order. Each is a key's number, and then a hash.
     entries: Vec<u128>,
+}
+
+/// Goes through an answer's keys in the order of their numbers. A key that the site lacks costs next to nothing.
+pub(crate) struct HashReader<'a>(&'a [u128]);
+
+impl<'a> HashReader<'a> {
+    /// A key's hashes below a bound, in order. Its number is higher than that of the last call.
+    #[inline]
+    #[expect(clippy::cast_possible_truncation, reason = "a hash fits")]
+    pub fn hashes_of(&mut self, number: u64, bound: Bound) -> impl Iterator<Item = u64> + use<'a> {
+        let first = entry(number, 0);
+        if self.0.first().is_some_and(|it| *it < first) {
+            self.0 = &self.0[self.0.partition_point(|it| *it < first)..];
+        }
+        let own;
+        (own, self.0) = self.0.split_at(self.0.iter().take_while(|it| **it < entry(number, bound.0)).count());
+        own.iter().map(move |it| (it - first) as u64)
+    }
+}
+
+fn entry(number: u64, hash: u64) -> u128 {
+    (u128::from(number) << HASH_BITS) + u128::from(hash)
 }
 
 impl Request {
     pub fn between(old: &List, new: &List, tick: Option<Tick>) -> Self {
         let (dropped, added) = if Arc::ptr_eq(old, new) { Default::default() } else { differences(old, new) };
-        let mut last = &[][..];
-        let added = added.iter().map(|(key, bound)| {
-            let (before, key) = (std::mem::replace(&mut last, key.as_bytes()), key.as_bytes());
-            let shared =
-                before.iter().zip(key).take_while(|(a, b)| a == b).count().try_into().unwrap_or(u8::MAX);
-            Added {
-                shared,
-                rest: key[shared.into()..].into(),
-                bound: Some(*bound).filter(|it| *it < Bound::NONE),
-            }
-        });
-        Self { tick, dropped, added: added.collect() }
+        Self { tick, dropped, added }
     }
 
     /// The list that it makes of the last.
     pub fn applied_to(&self, old: &List) -> Result<List, Malformed> {
-        let mut key = Vec::new();
-        let added = self.added.iter().map(|Added { shared, rest, bound }| {
-            key.truncate((*shared).into());
-            key.extend(rest);
-            Some((GroupKey::from_bytes(&key)?, bound.unwrap_or(Bound::NONE)))
-        });
-        let added: Vec<_> = added.collect::<Option<_>>().ok_or(Malformed)?;
-        let list = List::from(patched(old, &self.dropped, added.into_iter())?);
-        list.is_sorted_by(|a, b| a.0 < b.0).then_some(list).ok_or(Malformed)
+        if self.dropped.is_empty() && self.added.is_empty() {
+            return Ok(old.clone());
+        }
+        let list = List::from(patched(old, &self.dropped, self.added.iter().cloned())?);
+        list.is_sorted_by(|a, b| a.number < b.number).then_some(list).ok_or(Malformed)
     }
 }
 
@@ -122,31 +143,26 @@ impl Shown {
 
     /// Goes on under another list, with the hashes that both let pass.
     pub fn follow(&mut self, list: List) {
-        if list != self.list {
-            let kept = |(place, (key, bound)): (u128, &(GroupKey, Bound))| {
-                self.hashes_of(key, *bound).map(move |hash| place << HASH_BITS | u128::from(hash))
-            };
-            self.entries = (0..).zip(list.iter()).flat_map(kept).collect();
+        if !Arc::ptr_eq(&list, &self.list) {
+            let mut rest = list.iter().peekable();
+            self.entries.retain(|it| {
+                while rest.next_if(|listed| entry(listed.number, listed.bound.0) <= *it).is_some() {}
+                rest.peek().is_some_and(|listed| entry(listed.number, 0) <= *it)
+            });
         }
         self.list = list;
     }
 
-    /// A key's hashes below a bound, in order.
-    #[expect(clippy::cast_possible_truncation, reason = "a hash fits")]
-    pub fn hashes_of(&self, key: &GroupKey, bound: Bound) -> impl Iterator<Item = u64> + use<'_> {
-        let place =
-            self.list.binary_search_by(|(it, _)| it.cmp(key)).map_or(u128::MAX, |place| place as u128);
-        let own = &self.entries[self.entries.partition_point(|entry| entry >> HASH_BITS < place)..];
-        let own = own.iter().take_while(move |entry| *entry >> HASH_BITS == place);
-        own.map(|entry| (entry % u128::from(HASH_END)) as u64).take_while(move |hash| *hash < bound.0)
+    pub fn reader(&self) -> HashReader<'_> {
+        HashReader(&self.entries)
     }
 
     /// Takes on the hashes that `read` appends for each key, in order, and says how they differ.
     pub fn show(&mut self, mut read: impl FnMut(&GroupKey, Bound, &mut Vec<u64>)) -> Changes {
         let (mut entries, mut hashes) = (Vec::with_capacity(self.entries.len()), Vec::new());
-        for (place, (key, bound)) in (0_u128..).zip(self.list.iter()) {
+        for Listed { number, key, bound } in self.list.iter() {
             read(key, *bound, &mut hashes);
-            entries.extend(hashes.drain(..).map(|hash| place << HASH_BITS | u128::from(hash)));
+            entries.extend(hashes.drain(..).map(|hash| entry(*number, hash)));
         }
         let (gone, new) = differences(&self.entries, &entries);
         self.entries = entries;
@@ -155,6 +171,9 @@ impl Shown {
 
     /// The reverse.
     pub fn take(&mut self, Changes { gone, new }: &Changes) -> Result<(), Malformed> {
+        if gone.is_empty() && new.is_empty() {
+            return Ok(());
+        }
         self.entries = patched(&self.entries, gone, from_gaps(new))?;
         let is_sound =
             self.entries.len() <= self.list.len() * KEPT && self.entries.is_sorted_by(|a, b| a < b);
@@ -215,6 +234,7 @@ mod tests {
 
     use proptest::collection::{btree_map, btree_set, vec};
     use proptest::prelude::*;
+    use safezone_rules::distinct::HASH_END;
 
     use super::*;
 
@@ -230,15 +250,17 @@ mod tests {
         fn the_leader_has_just_the_hashes_that_the_site_has_read_whatever_came_before(steps in vec(sets(), 1..8)) {
             let (mut site, mut leader) = (Shown::default(), Shown::default());
             for sets in steps {
-                let sets = BTreeMap::from_iter(sets.into_iter().map(|(key, it)| (GroupKey::new([key.to_string()]), it)));
-                let list = List::from_iter(sets.iter().map(|(key, (bound, _))| (key.clone(), Bound(*bound))));
+                let sets = BTreeMap::from_iter(sets.into_iter().map(|(key, it)| (GroupKey::new([key.to_string()]), (key.into(), it))));
+                let list = List::from_iter(sets.iter().map(|(key, (number, (bound, _)))| Listed { number: *number, key: key.clone(), bound: Bound(*bound) }));
                 let request: Request = decode(&encode(&Request::between(leader.list(), &list, None))).unwrap();
                 site.follow(request.applied_to(site.list()).unwrap());
                 leader.follow(list);
-                let changes = site.show(|key, bound, hashes| hashes.extend(sets[key].1.range(..bound.0)));
+                let changes = site.show(|key, bound, hashes| hashes.extend(sets[key].1.1.range(..bound.0)));
                 leader.take(&decode(&encode(&changes)).unwrap()).unwrap();
-                for (key, (bound, hashes)) in &sets {
-                    prop_assert!(leader.hashes_of(key, Bound::NONE).eq(hashes.range(..bound).copied()));
+                let mut reader = leader.reader();
+                for (number, (bound, hashes)) in sets.values() {
+                    prop_assert!(reader.hashes_of(*number, Bound::NONE).eq(hashes.range(..bound).copied()));
+                    prop_assert!(leader.reader().hashes_of(*number, Bound(5)).eq(hashes.range(..bound.min(&5)).copied()));
                 }
             }
         }
@@ -246,7 +268,7 @@ mod tests {
         #[test]
         fn no_bytes_make_either_end_panic(bytes in vec(0..4_u8, 0..12)) {
             let mut shown = Shown::default();
-            shown.follow([(GroupKey::new([""]), Bound::NONE)].into());
+            shown.follow([Listed { number: 0, key: GroupKey::new([""]), bound: Bound::NONE }].into());
             decode::<Changes>(&bytes).into_iter().for_each(|changes| _ = shown.take(&changes));
             decode::<Request>(&bytes).into_iter().for_each(|request| _ = request.applied_to(shown.list()));
         }

@@ -249,11 +249,6 @@ impl Stream {
         self.acked
     }
 
-    /// How many bytes have been sent.
-    pub fn sent(&self) -> u64 {
-        self.sent
-    }
-
     /// How many of those that are not acknowledged have been sent. A chunk within this window has no new ones.
     pub fn in_flight(&self) -> u64 {
         self.sent - self.acked

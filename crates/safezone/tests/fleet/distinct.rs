@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use anyhow::Result;
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
+use safezone_rules::RuleSet;
+use safezone_rules::distinct::Secret;
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, any_coordinator, audit, client, on_etcd, safezone};
@@ -105,5 +107,44 @@ async fn a_count_of_over_16384_is_the_same_estimate_in_a_status_an_audit_and_a_q
     let status = until(&cluster, "/v1/rules/paths", |it| it["status"] == "FIRING").await?;
     assert!(status["value"] == value()? && (value()? - 50_000.0).abs() < 1500.0, "{status}");
     audit(&cluster, status["epoch"].as_u64().unwrap());
+    Ok(())
+}
+
+/// The running version's secret, and its file as an operator gets it.
+async fn secret_and_file(cluster: &Cluster) -> Result<(Option<Secret>, String)> {
+    let running = until(cluster, "/v1/config", |it| it["store_behind"] != true).await?;
+    let stored = until(cluster, &format!("/v1/config/{}", running["version"]), |_| true).await?;
+    let secret = RuleSet::parse(stored["source"].as_str().unwrap())?.secret();
+    Ok((secret, running["source"].as_str().unwrap().to_owned()))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fleet_draws_its_own_secret_and_keeps_it_and_counts_right_under_another_if_its_store_is_lost()
+-> Result<()> {
+    let first = CONFIG.replace("distinct(client)", "count()").replace("distinct(path)", "count()");
+    let mut cluster = Cluster::start(Spec::new(BINARY, first, 3)).await?;
+    assert_eq!(secret_and_file(&cluster).await?.0, None);
+    client(&cluster.urls(Role::Coordinator)).apply(CONFIG, false).await?;
+    let (secret, file) = secret_and_file(&cluster).await?;
+    assert!(secret.is_some_and(|it| it != Secret::default()) && file == CONFIG);
+    assert!(client(&cluster.urls(Role::Coordinator)).apply(CONFIG, false).await?.already_running);
+
+    let team =
+        "fields.client.type = 'string'\nrule = [{ name = 'all', value = 'distinct(client)', above = 9 }]";
+    cluster.restart(Node::Coordinator(0)).await?;
+    client(&cluster.urls(Role::Coordinator)).apply_to(Some("team"), team, Some(2)).await?;
+    let (kept, file) = secret_and_file(&cluster).await?;
+    assert!(kept == secret && file.ends_with(team));
+    for (site, first) in [0, 34, 68].into_iter().enumerate() {
+        send(&cluster, site, visits("crowd", 0..100).chain(visits("attacked", first..first + 35))).await?;
+    }
+
+    cluster[Node::Coordinator(0)].kill();
+    cluster.wipe(Node::Coordinator(0))?;
+    cluster.restart(Node::Coordinator(0)).await?;
+    until(&cluster, "/v1/config", |it| it["store_behind"] == true).await?;
+    client(&cluster.urls(Role::Coordinator)).apply(&file, false).await?;
+    assert_ne!(secret_and_file(&cluster).await?.0, secret);
+    assert_eq!(firing(&cluster, 1).await?[0]["value"], 103.0);
     Ok(())
 }

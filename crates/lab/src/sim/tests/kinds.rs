@@ -69,6 +69,8 @@ fn the_first_48_fleets_of_pairs_break_no_promise() {
 fn the_first_24_fleets_that_count_distinct_clients_break_no_promise() {
     let generator = Generator { has_distinct: true, ..Generator::default() };
     assert_keep_the_promises(0..12, &generator);
+    // 2,000 keys need their hashes over a narrow line as this fleet starts.
+    assert_keep_the_promises(64..65, &generator);
     assert_keep_the_promises(
         12..18,
         &Generator { has_tables: true, has_checkpoints: true, ..generator.clone() },

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use safezone_rules::GroupKey;
-use safezone_rules::distinct::Bound;
 
+use super::wanted::{ListEdition, WantedKeys};
 use crate::message::Report;
-use crate::message::distinct::{Answer, HashOrder, HashReport, List, Request, Shown, decode, encode};
+use crate::message::distinct::{Answer, HashOrder, HashReport, List, Listed, Shown, decode};
 use crate::message::stream::{Malformed, Stream};
 use crate::monitor::provers::ledger::{Allowance, Backlog, Grant, Route};
 use crate::{LogId, Now, SiteId, Tick};
@@ -16,13 +16,6 @@ const REPEATED_BYTES: u64 = crate::message::ledger::PACKET_BYTES as u64;
 
 /// So many answers wait for the rounds of their ticks.
 const MOST_WAITING: usize = 16;
-
-/// A list, and how many came before it.
-#[derive(Clone, Debug, Default)]
-pub(super) struct ListEdition {
-    pub number: u64,
-    pub list: List,
-}
 
 /// The answer that a round needs.
 #[derive(Clone, Copy, Debug)]
@@ -129,7 +122,7 @@ impl HashLine {
     }
 
     /// Takes answers up to the one that is needed. If that has not come and none is on its way, it asks for it, and says so.
-    pub fn seek(&mut self, need: NeededAnswer, edition: &ListEdition) -> Result<bool, Malformed> {
+    pub fn seek(&mut self, need: NeededAnswer, wanted: &mut WantedKeys) -> Result<bool, Malformed> {
         if !self.meets(need) {
             self.take_answers(
                 self.waiting.iter().position(|(it, ..)| it.meets(need)).map_or(0, |nth| nth + 1),
@@ -138,33 +131,33 @@ impl HashLine {
         let is_coming = self.stream.lacks_bytes() || self.unserved.iter().any(|(_, has_tick)| *has_tick);
         let asks = !self.meets(need) && !is_coming;
         if asks {
-            self.request(edition, Some(need.tick));
+            self.request(wanted, Some(need.tick));
         }
         Ok(asks)
     }
 
     /// A round lacks the site, and the `others` have these hashes of a key below a bound, in order.
-    pub fn note_absence(&mut self, key: &GroupKey, bound: Bound, others: &[u64]) {
+    pub fn note_absence(&mut self, Listed { number, key, bound }: &Listed, others: &[u64]) {
         if self.log().is_some() && !self.alone.contains_key(key) {
-            let own = Vec::from_iter(self.shown.hashes_of(key, bound));
+            let own = Vec::from_iter(self.shown.reader().hashes_of(*number, *bound));
             let alone = own.iter().filter(|hash| others.binary_search(hash).is_err()).count();
             self.alone.extend((!own.is_empty()).then(|| (key.clone(), alone as f64 / own.len() as f64)));
         }
     }
 
-    /// Has the site follow an edition from its next answer on. True if that is news.
-    pub fn tell(&mut self, edition: &ListEdition) -> bool {
-        let is_news = self.requested.number < edition.number;
+    /// Has the site follow the latest edition from its next answer on. True if that is news.
+    pub fn tell(&mut self, wanted: &mut WantedKeys) -> bool {
+        let is_news = self.requested.number < wanted.edition().number;
         if is_news {
-            self.request(edition, None);
+            self.request(wanted, None);
         }
         is_news
     }
 
-    fn request(&mut self, edition: &ListEdition, tick: Option<Tick>) {
-        self.stream.write(&encode(&Request::between(&self.requested.list, &edition.list, tick)));
-        self.unserved.push_back((edition.clone(), tick.is_some()));
-        self.requested = edition.clone();
+    fn request(&mut self, wanted: &mut WantedKeys, tick: Option<Tick>) {
+        self.stream.write_shared(wanted.request(&self.requested, tick));
+        self.requested = wanted.edition().clone();
+        self.unserved.push_back((self.requested.clone(), tick.is_some()));
     }
 
     /// Whether the site needs an order for the rest of a request, or for room to send more.

@@ -59,10 +59,10 @@ struct Held {
     sites: Vec<(SiteId, Option<LogId>)>,
     /// The sites that were present when it came.
     present: Vec<SiteId>,
-    /// The findings that still have a total, by their places.
-    totals: Vec<(usize, GroupKey)>,
+    /// The places of the findings that still have a total. The key with the lowest number is last.
+    totals: Vec<usize>,
     /// Those for which the hashes at hand were too few.
-    again: Vec<(usize, GroupKey)>,
+    again: Vec<usize>,
     need: NeededAnswer,
     /// The sites that have yet to meet that need, and since when on the steady clock.
     awaited: (Vec<SiteId>, u64),
@@ -89,15 +89,14 @@ impl Unions {
             Source::Cut(cut) => Vec::from_iter(cut.inputs.iter().map(|it| (it.site, Some(it.log)))),
             _ => scope.without(&round.latecomers).present.iter().map(|site| (*site, None)).collect(),
         };
-        let mut totals = Vec::new();
+        let (mut totals, whole) = (Vec::new(), GroupKey::new([""]));
         assert!(round.still_across.is_clear(), "a total does not show that a distinct count is across");
         for (place, (slot, finding)) in round.findings.iter_mut().enumerate() {
             match finding {
                 // Sites that have one value between them share none.
                 Finding::Exact(sums, _) if sums[COUNT_SUM] > 1 => {
-                    let key = key(*slot).cloned().unwrap_or_else(|| GroupKey::new([""]));
-                    self.wanted.want(&key, total_in(sums), now.tick());
-                    totals.push((place, key));
+                    self.wanted.want((*slot, key(*slot).unwrap_or(&whole)), total_in(sums), now.tick());
+                    totals.push(place);
                 }
                 Finding::Proved { across: true } => *finding = Finding::Open,
                 _ => {}
@@ -125,7 +124,9 @@ impl Unions {
         while !(held.totals.is_empty() && held.again.is_empty()) {
             if held.totals.is_empty() {
                 held.totals = std::mem::take(&mut held.again);
-                held.need.edition = held.totals.iter().map(|(_, key)| self.wanted.since(key)).max()?;
+                let entry = |place: &usize| self.wanted.entry(held.round.findings[*place].0);
+                held.totals.sort_by_cached_key(|place| Reverse(entry(place).listed.number));
+                held.need.edition = held.totals.iter().map(|place| entry(place).since).max()?;
                 held.awaited.1 = now.steady_ms;
             }
             self.seek(now, &mut held, scope);
@@ -151,7 +152,7 @@ impl Unions {
                 self.last_id.0 = now.unix_ms.max(self.last_id.0 + 1);
                 HashLine::new(id_of(self.last_id))
             });
-            match line.seek(held.need, self.wanted.edition()) {
+            match line.seek(held.need, &mut self.wanted) {
                 Ok(_) if line.meets(held.need) => continue,
                 Ok(true) => _ = self.posted.insert(site, Posting::Request(Reverse(held.need.tick))),
                 Ok(false) => {}
@@ -176,7 +177,7 @@ impl Unions {
                 .filter(|_| is_present(site, scope))
                 .filter(has_its_hashes)
             {
-                Some(line) => lines.push((site, line)),
+                Some(line) => lines.push((site, line.shown.reader())),
                 // That is as if it had given no sums for the tick.
                 None => {
                     round.flaw = Some(Reason::Incomplete(site, Caveat::Filling));
@@ -187,23 +188,23 @@ impl Unions {
         }
         let (mut work, mut hashes) = (0, Vec::new());
         while work < most
-            && let Some((place, key)) = held.totals.pop()
+            && let Some(place) = held.totals.pop()
         {
-            let Finding::Exact(sums, crowded) = &mut round.findings[place].1 else { continue };
-            let bound = self.wanted.bound_of(&key);
+            let (slot, Finding::Exact(sums, crowded)) = &mut round.findings[place] else { continue };
+            let listed = &self.wanted.entry(*slot).listed;
             hashes.clear();
-            for (_, line) in lines.iter().filter(|(site, _)| crowded.sites.binary_search(site).is_err()) {
-                hashes.extend(line.shown.hashes_of(&key, bound));
+            for (_, line) in lines.iter_mut().filter(|(site, _)| crowded.sites.binary_search(site).is_err()) {
+                hashes.extend(line.hashes_of(listed.number, listed.bound));
             }
             work += 1 + lines.len() + hashes.len();
-            let (value, next) = bound.unite(&mut hashes, total_in(sums));
-            self.wanted.set_bound(&key, next);
+            let (value, next) = listed.bound.unite(&mut hashes, total_in(sums));
             if lines.len() == held.sites.len() {
-                away.values_mut().for_each(|line| line.note_absence(&key, bound, &hashes));
+                away.values_mut().for_each(|line| line.note_absence(listed, &hashes));
             }
+            self.wanted.set_bound(*slot, next);
             match value {
                 Some(value) => sums[COUNT_SUM] = value.into(),
-                None => held.again.push((place, key)),
+                None => held.again.push(place),
             }
         }
         work
@@ -215,7 +216,7 @@ impl Unions {
         self.lines.retain(|site, line| {
             let goes_on = !(is_over && is_present(*site, scope)) && scope.members.binary_search(site).is_ok();
             // One that is away is told when it is next asked.
-            if !goes_on || (is_present(*site, scope) && line.tell(self.wanted.edition())) {
+            if !goes_on || (is_present(*site, scope) && line.tell(&mut self.wanted)) {
                 self.posted.entry(*site).or_insert(Posting::Upkeep);
             }
             goes_on
