@@ -19,7 +19,7 @@ const HEADROOM: f64 = 3.0;
 /// Of the customers that have such a limit, one in so many hovers at it, and as many are attacked.
 const TROUBLED_ONE_IN: usize = 66;
 
-/// A storm begins so long after the count does, and lasts as long.
+/// A storm begins so long after the count does, and up to a beat later by the seed.
 const STORM_TICKS: u64 = 100;
 
 /// This part of the clients use a second site.
@@ -49,9 +49,12 @@ pub struct Market {
     /// The least limit
     #[arg(long, default_value_t = 10_000.0)]
     pub limit: f64,
-    /// How many of the smallest customers are attacked together, 10 s after the count begins. Each crosses within 10 s more
+    /// How many of the smallest customers are attacked together, 10 s after the count begins. Each gets a fifth more than its limit
     #[arg(long, default_value_t = 0)]
     pub storm: u32,
+    /// Over how many ticks those clients come
+    #[arg(long, default_value_t = 100)]
+    pub storm_ticks: u64,
     /// Seeds the visits
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -80,12 +83,9 @@ impl Market {
             limits.iter().skip(first).step_by(TROUBLED_ONE_IN).map(extra)
         };
         let (hovering, attacked) = (troubles(16, 1.0, 0), troubles(49, 3.0, fill_ticks));
+        let begins = fill_ticks + STORM_TICKS + self.seed % 15;
         let storm = (self.customers - self.storm..self.customers).map(|customer| {
-            (
-                customer,
-                1.2 * self.limit / STORM_TICKS as f64,
-                fill_ticks + STORM_TICKS..fill_ticks + 2 * STORM_TICKS,
-            )
+            (customer, 1.2 * self.limit / self.storm_ticks as f64, begins..begins + self.storm_ticks)
         });
         let (troubles, mut rng) =
             (Vec::from_iter(hovering.chain(attacked).chain(storm)), SmallRng::seed_from_u64(self.seed));

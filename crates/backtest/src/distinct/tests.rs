@@ -61,6 +61,7 @@ fn a_market_costs_less_than_pushing_its_hashes() {
         seconds: 15,
         limit: 1000.0,
         storm: 0,
+        storm_ticks: 1,
         seed: 1,
     };
     let (report, rival) = market.replay(2).unwrap();
