@@ -62,16 +62,21 @@ impl Bound {
         self < Self::NONE && u128::from(total) * u128::from(self.0) < KEPT as u128 * u128::from(HASH_END)
     }
 
+    /// What a set counts as, given its hashes below it. With fewer than [`KEPT`] of those, that is only a rough estimate, unless
+    /// it lets every hash pass.
+    pub fn count(self, hashes: &mut Vec<u64>) -> u64 {
+        hashes.sort_unstable();
+        hashes.dedup();
+        if hashes.len() < KEPT { hashes.len() as u64 * HASH_END / self.0 } else { count(hashes) }
+    }
+
     /// The fleet's value, from all sites' hashes below it and the `total` of their counts. With it comes the bound to
     /// use from now on. If the hashes are too few to tell there is no value, and that bound is at least twice as wide.
     pub fn unite(self, hashes: &mut Vec<u64>, total: u64) -> (Option<u64>, Self) {
-        hashes.sort_unstable();
-        hashes.dedup();
+        let count = self.count(hashes);
         if self < Self::NONE && hashes.len() < KEPT {
-            let wider = Self::for_count(hashes.len() as u64 * HASH_END / self.0);
-            return (None, wider.max(Self(2 * self.0)).min(Self::NONE));
+            return (None, Self::for_count(count).max(Self(2 * self.0)).min(Self::NONE));
         }
-        let count = count(hashes);
         let narrower = Self::for_count(count);
         (Some(count.min(total)), if 3 * narrower.0 < 2 * self.0 { narrower } else { self })
     }

@@ -127,6 +127,8 @@ pub(super) struct Young {
     pub lacks_metric: Vec<bool>,
 }
 
+type CountOver<'a> = dyn Fn(KeyId, &[SiteId]) -> Option<u64> + Sync + 'a;
+
 /// What one round lacks, for all its keys.
 pub(in crate::monitor) struct Lacks<'a> {
     pub tick: Tick,
@@ -143,6 +145,8 @@ pub(in crate::monitor) struct Lacks<'a> {
     /// For a distinct count, the part of a missing site's values of a key that no other site had. Where that is not known,
     /// as after a takeover, all of them are taken to be its own.
     pub alone: BTreeMap<(SiteId, KeyId), f64>,
+    /// A key's distinct count over some of the sites at hand, if they may share values.
+    pub count_over: &'a CountOver<'a>,
     young: Option<Young>,
     dropped: Vec<SiteId>,
     /// The last words of the missing sites that would not have forgotten their silent keys yet.
@@ -332,6 +336,7 @@ impl Absences {
         };
         Lacks {
             alone: BTreeMap::new(),
+            count_over: &|_, _| None,
             tick,
             serial: self.serial,
             has_more_for_pages: !rule.is_incoming

@@ -106,7 +106,15 @@ impl<'a> Values<'a> {
 
     fn sums_without(&self, except: &[SiteId]) -> Vec<i128> {
         let parts = except.iter().filter_map(|site| self.lacks.part(*site, self.key));
-        parts.fold(self.sums.to_vec(), |sums, part| difference(&sums, part))
+        let mut sums = parts.fold(self.sums.to_vec(), |sums, part| difference(&sums, part));
+        // The other sites may have their values too.
+        if self.rule.is_distinct() && sums != self.sums {
+            let others =
+                self.lacks.at_hand().filter(|site| !except.contains(site) && !self.is_crowded(*site));
+            let count = (self.lacks.count_over)(self.key, &Vec::from_iter(others));
+            count.into_iter().for_each(|count| sums[COUNT_SUM] = self.sums[COUNT_SUM].min(count.into()));
+        }
+        sums
     }
 
     /// Rule 1, with neither the records nor the last words of the sites in `except`.

@@ -10,7 +10,7 @@ use super::prover::Round;
 use super::{Monitor, Prover, Slot};
 use crate::monitor::parts::rows::KeyId;
 use crate::monitor::scope::Scope;
-use crate::{Now, SiteId};
+use crate::{Now, SiteId, Tick};
 
 /// Stands between a prover and the kernel. It holds one round at a time, until it has the value for each of its totals.
 pub(crate) trait Recounter: Any + Debug + Send + Sync {
@@ -43,6 +43,9 @@ pub(crate) trait Recounter: Any + Debug + Send + Sync {
         slots: &[Slot],
         name: &dyn Fn(Slot) -> (Option<&'a GroupKey>, KeyId),
     ) -> BTreeMap<(SiteId, KeyId), f64>;
+
+    /// A key's value over some of the sites of the round at `tick`, which it has just finished. `None` if that needed no recount.
+    fn value_over(&self, tick: Tick, key: (Slot, Option<&GroupKey>), sites: &[SiteId]) -> Option<u64>;
 
     fn boxed_clone(&self) -> Box<dyn Recounter>;
 }

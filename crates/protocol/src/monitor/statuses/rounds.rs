@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use itertools::Itertools;
 use safezone_rules::Rule;
@@ -203,12 +204,18 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let (at_hand, gaps) = self.attendance(round, scope);
         let slots = Vec::from_iter(round.findings.iter().map(|(slot, _)| *slot));
         let alone = self.parts_alone(&slots);
-        let Self { subject, keys, prover, absences, .. } = self;
+        let Self { subject, keys, prover, absences, recounter, .. } = self;
+        let (tick, slots_by_id) = (round.tick, OnceLock::new());
+        let count_over = |key, sites: &[SiteId]| {
+            let by_id = || BTreeMap::from_iter(slots.iter().map(|slot| (prover.id_of(*slot), *slot)));
+            let slot = *slots_by_id.get_or_init(by_id).get(&key)?;
+            recounter.as_ref()?.value_over(tick, (slot, prover.key(slot)), sites)
+        };
         let rule = &**subject.names.rule();
         let part_of =
             |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
         let mut lacks = absences.lacks((rule, scope, round.tick), &at_hand, &gaps, &part_of);
-        lacks.alone = alone;
+        (lacks.alone, lacks.count_over) = (alone, &count_over);
         for (slot, _) in round.findings.iter().filter(|_| rule.has_own_limits()) {
             if !keys.has_alert(*slot) {
                 keys.rules.note(*slot, prover.key(*slot));

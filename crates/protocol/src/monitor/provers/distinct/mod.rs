@@ -16,7 +16,7 @@ use safezone_rules::GroupKey;
 use safezone_rules::distinct::COUNT_SUM;
 
 use self::line::{HashLine, NeededAnswer};
-use self::wanted::WantedKeys;
+use self::wanted::{WantedKey, WantedKeys};
 use super::ledger::{Allowance, Backlog, Posting, Route};
 use crate::message::Report;
 use crate::message::distinct::{HashOrder, HashReport};
@@ -24,7 +24,7 @@ use crate::message::ledger::KeyId;
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::prover::{Finding, Round, Source};
 use crate::monitor::statuses::{Monitor, Prover, Recounter, Slot, Subject};
-use crate::{Caveat, LogId, Now, Reason, SiteId};
+use crate::{Caveat, LogId, Now, Reason, SiteId, Tick};
 
 /// A key stays listed for this many rounds after the last that needed it, since one that is near its limit may soon be again.
 const KEPT_ROUNDS: u64 = 4;
@@ -347,6 +347,22 @@ impl Recounter for Unions {
             parts.extend(slots.iter().filter_map(part));
         }
         parts
+    }
+
+    fn value_over(
+        &self,
+        tick: Tick,
+        (slot, key): (Slot, Option<&GroupKey>),
+        sites: &[SiteId],
+    ) -> Option<u64> {
+        let WantedKey { listed, since, .. } =
+            self.wanted.get(slot).filter(|it| key.is_none_or(|key| it.listed.key == *key))?;
+        let mut hashes = Vec::new();
+        for site in sites {
+            let line = self.lines.get(site).filter(|it| it.meets(NeededAnswer { tick, edition: *since }))?;
+            hashes.extend(line.shown.reader().hashes_of(listed.number, listed.bound));
+        }
+        Some(listed.bound.count(&mut hashes))
     }
 
     fn boxed_clone(&self) -> Box<dyn Recounter> {

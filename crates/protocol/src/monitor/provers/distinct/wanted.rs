@@ -57,9 +57,13 @@ impl WantedKeys {
         }
     }
 
+    pub fn get(&self, slot: Slot) -> Option<&WantedKey> {
+        self.keys.get(slot)?.as_ref()
+    }
+
     /// That of a key which the round has wanted.
     pub fn entry(&self, slot: Slot) -> &WantedKey {
-        self.keys[slot].as_ref().expect("no key is forgotten during its round")
+        self.get(slot).expect("no key is forgotten during its round")
     }
 
     pub fn set_bound(&mut self, slot: Slot, bound: Bound) {
