@@ -37,7 +37,7 @@ def cpu_seconds(pid: int) -> float:
 def measure(name: str, binary: Path, out: Path, records: int, memory: str) -> bool:
     out.mkdir(parents=True)
     with Cluster(binary, out, CONFIG, 1, 1) as cluster:
-        site, url, first = cluster.sites[0], cluster.coordinators[0].url, set()
+        site, url, first = cluster.sites[0], cluster.coordinators[0].url, set[int]()
         site.argv += ["--max-group-memory", memory]
         cluster.restart([site])
         client, began, used = web.Client(site.url, 10), time.monotonic(), cpu_seconds(site.pid)
