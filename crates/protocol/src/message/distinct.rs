@@ -78,6 +78,8 @@ pub(crate) struct Answer {
     /// How many requests it follows.
     pub served: u64,
     pub tick: Tick,
+    /// The last batch that its log had by then.
+    pub position: u64,
     /// `None` if the site has no sets for that tick.
     pub changes: Option<Changes>,
 }

@@ -176,7 +176,8 @@ impl Sender {
         });
         let changes = sets
             .map(|sets| self.shown.show(|key, bound, hashes| sets.read(tick, key.as_bytes(), bound, hashes)));
-        self.stream.write(&encode(&Answer { served: self.served, tick, changes }));
+        let position = history.at(tick).map_or(0, |sealed| sealed.position);
+        self.stream.write(&encode(&Answer { served: self.served, tick, position, changes }));
         self.answered = Some(tick);
     }
 }

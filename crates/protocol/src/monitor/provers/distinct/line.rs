@@ -30,8 +30,8 @@ pub(super) struct NeededAnswer {
 struct Heading {
     tick: Tick,
     edition: u64,
-    /// `None` if the site had no sets.
-    log: Option<LogId>,
+    /// The log and its last batch, unless the site had no sets.
+    log: Option<(LogId, u64)>,
 }
 
 impl Heading {
@@ -90,7 +90,7 @@ impl HashLine {
                 self.served = (self.served.0 + 1, edition.number);
                 lists.push(edition.list);
             }
-            let log = answer.changes.as_ref().map(|_| report.log);
+            let log = answer.changes.as_ref().map(|_| (report.log, answer.position));
             self.waiting.push_back((
                 Heading { tick: answer.tick, edition: self.served.1, log },
                 lists,
@@ -116,9 +116,11 @@ impl HashLine {
         self.taken.is_some_and(|it| it.meets(need))
     }
 
-    /// The log that that answer is of, unless the site had no sets.
-    pub fn log(&self) -> Option<LogId> {
-        self.taken?.log
+    /// Whether that answer has the values of a log's batches up to this one. A site that has come back on an older copy of its
+    /// disk lacks some that it has counted.
+    pub fn has_values(&self, counted: Option<(LogId, u64)>) -> bool {
+        let has = |(log, last): (LogId, u64)| counted.is_none_or(|it| it.0 == log && it.1 <= last);
+        self.taken.and_then(|it| it.log).is_some_and(has)
     }
 
     /// Takes answers up to the one that is needed. If that has not come and none is on its way, it asks for it, and says so.
@@ -138,7 +140,7 @@ impl HashLine {
 
     /// A round lacks the site, and the `others` have these hashes of a key below a bound, in order.
     pub fn note_absence(&mut self, Listed { number, key, bound }: &Listed, others: &[u64]) {
-        if self.log().is_some() && !self.alone.contains_key(key) {
+        if self.has_values(None) && !self.alone.contains_key(key) {
             let own = Vec::from_iter(self.shown.reader().hashes_of(*number, *bound));
             let alone = own.iter().filter(|hash| others.binary_search(hash).is_err()).count();
             self.alone.extend((!own.is_empty()).then(|| (key.clone(), alone as f64 / own.len() as f64)));

@@ -55,8 +55,8 @@ pub(crate) struct Unions {
 #[derive(Clone, Debug)]
 struct Held {
     round: Round,
-    /// The sites that its totals are over, each with its log if the round names that.
-    sites: Vec<(SiteId, Option<LogId>)>,
+    /// The sites that its totals are over, each with its log and the last batch that they count, if the round names those.
+    sites: Vec<(SiteId, Option<(LogId, u64)>)>,
     /// The sites that were present when it came.
     present: Vec<SiteId>,
     /// The places of the findings that still have a total. The key with the lowest number is last.
@@ -86,7 +86,9 @@ impl Unions {
         key: impl Fn(Slot) -> Option<&'a GroupKey>,
     ) {
         let sites = match &round.source {
-            Source::Cut(cut) => Vec::from_iter(cut.inputs.iter().map(|it| (it.site, Some(it.log)))),
+            Source::Cut(cut) => Vec::from_iter(
+                cut.inputs.iter().map(|it| (it.site, Some((it.log, it.span.map_or(0, |span| span.last))))),
+            ),
             _ => scope.without(&round.latecomers).present.iter().map(|site| (*site, None)).collect(),
         };
         let (mut totals, whole) = (Vec::new(), GroupKey::new([""]));
@@ -168,14 +170,12 @@ impl Unions {
         let (at_hand, mut away): (BTreeMap<_, _>, BTreeMap<_, _>) =
             self.lines.iter_mut().partition(|(site, _)| is_in_round.contains(site));
         let (mut lines, round) = (Vec::new(), &mut held.round);
-        for &(site, log) in &held.sites {
-            let has_its_hashes =
-                |line: &&HashLine| line.log().is_some() && log.is_none_or(|it| line.log() == Some(it));
+        for &(site, counted) in &held.sites {
             match at_hand
                 .get(&site)
                 .map(|line| &**line)
                 .filter(|_| is_present(site, scope))
-                .filter(has_its_hashes)
+                .filter(|line| line.has_values(counted))
             {
                 Some(line) => lines.push((site, line.shown.reader())),
                 // That is as if it had given no sums for the tick.
