@@ -258,6 +258,17 @@ A site that reports at every beat, as one with keyed rules does, has its whole l
 | It comes every 8.2 s, between beats | That would just cover 200 ms, for just under a tenth more. Not built: floors are checked and heartbeats are expected only at beats. It is the next thing to try |
 | Dial after 250 ms of silence, and report without waiting for the welcome | About 0.4 s by the count, which is too little. Not built |
 
+### Healthy pairs changed their active member
+
+In a run of 800 sites on many machines, with 1% loss, the four pairs that were 140 to 200 ms away changed their active member 11 times in 12 minutes with no fault. The leader gave the active member's answer to a call 350 ms more than the standby's, and at that distance one lost packet costs more.
+
+- The leader now times the standby's answer, and waits three such round trips, which is TCP's own timeout on an idle connection. In 40 simulated runs of five pairs at 200 ms and 2% loss, 8 changes became none. A member that really is cut off is replaced up to 0.3 s later, and the simulated cuts above still give no UNCERTAIN.
+- Taking any report as an answer was not built. A member that can send and not receive would then never be replaced.
+- The longest time that a site may take over large updates also begins again with a new active member. That run had called one missing for a wait from before it was active.
+- A standby gave up reading ahead for a minute if a segment was removed just as it listed the log. The listing now passes over such a file.
+
+The last two have no test of their own, and none of this has run on many machines.
+
 ## Becoming a pair
 
 A lone site had to restart once, to take its flags. That held up input for 0.05 s, and with a million keys for [0.5 to 1.4 s](quick-restart.md).
@@ -271,6 +282,17 @@ A lone site had to restart once, to take its flags. That held up input for 0.05 
 A bad file or a taken port leaves the site as it is. A member whose file is removed stays one until it is alone in its set and has no link.
 `a_lone_site_becomes_a_pair_and_a_lone_site_again_with_no_restart_and_no_recovery` goes to and fro under load, and the guide's test checks that the process is the same.
 A running lone site always counts as having records. So two that are both made members each claim a first set, even if one is empty, and stay duplicates until one is emptied.
+
+## The outside check, a third time
+
+These runs were of a development build with the changes above, but for those after the run on many machines. The machine had a load average of over 100.
+
+All 44 faults of `checks/pairs.py` gave 91,278 answers. Every record counted once, every cut was true, and `audit` matched at both members. It had two complaints, of one moment: 6 s after a standby's clean stop, input stopped for 4 s and the rules were briefly UNCERTAIN.
+The machine's one disk had stalled. All three pairs dropped their standbys within 0.3 s of each other for writes that took too long, and etcd logged slow requests. It was not run again.
+In the other 21 single faults no status was UNCERTAIN, the crossing took at most 1.72 s, and input stopped for at most 1.20 s.
+
+Twelve clean stops of the active member in a row, near the leader, held up input for 0.03 to 0.06 s. In 18 more, either member was stopped or killed within 20 ms of the signal, and all 5,607 batches counted once.
+In 90 calm seconds, a pair sent the coordinator 160 bytes in 10 packets, and a lone site 157 in 10. Of 150 fresh seeds of `sim --pairs`, with round trips of up to 200 ms, none was wrong or late.
 
 ## Races in the tests
 

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
+use rayon::prelude::*;
 use safezone_lab::scenario::Options;
 use safezone_lab::sim::{Disk, Episode, Fault, Input, Plan, Saved, Target};
 
@@ -61,4 +62,19 @@ fn a_run_that_panics_is_named_and_shrunk() {
     assert!(is_ok && said.contains("panicked at"), "{said}");
     let shrunk = Saved::load(&folder.path().join("panic-shrunk.toml")).unwrap();
     assert!(matches!(shrunk.plan.episodes[..], [Episode { fault: Fault::FullDisk(_), .. }]));
+}
+
+/// It takes two packets in a row that are lost, and not one. A wait of 350 ms for the active member's answer gives 8.
+#[test]
+fn a_far_pair_hardly_ever_changes_its_active_member_for_lost_packets() {
+    let (folder, runs, sites) = (tempfile::tempdir().unwrap(), 40, 5);
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/plans/far-pair-takes-over.toml");
+    let mut saved = Saved::load(Path::new(path)).unwrap();
+    saved.plan.episodes.clear();
+    saved.plan.links.site_loss = "2%".parse().unwrap();
+    std::fs::write(folder.path().join("lossy.toml"), saved.text().unwrap()).unwrap();
+    let story = |timing| sim(folder.path(), &format!("--plan lossy.toml --timing {timing}")).1;
+    let spells: usize =
+        (0..runs).into_par_iter().map(|timing| story(timing).matches(" Serve(").count()).sum();
+    assert!((runs * sites..=runs * sites + 3).contains(&spells), "{spells} spells as the active member");
 }

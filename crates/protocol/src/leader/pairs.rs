@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Leader;
 use crate::pair::{Ask, Controller, Decision, Records, Role, Wish};
-use crate::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
+use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS, PATIENCE_MS};
 use crate::{Epoch, Now, SiteId, SiteView};
 
 #[derive(Clone, Debug, Default)]
@@ -16,8 +16,21 @@ pub(super) struct Pairs {
     /// When each was last given another active member, on the steady clock.
     succeeded_ms: BTreeMap<SiteId, u64>,
     calls: BTreeSet<SiteId>,
-    /// The pairs whose active member has not answered a call, each with the standby's answer and when that came.
-    unanswered: BTreeMap<SiteId, Option<(u64, Ask)>>,
+    unanswered: BTreeMap<SiteId, Unanswered>,
+}
+
+/// A call that the active member has not answered.
+#[derive(Clone, Copy, Debug)]
+struct Unanswered {
+    called_ms: u64,
+    /// The standby's answer, and when it is to be given the lead.
+    answer: Option<(u64, Ask)>,
+}
+
+/// How long after the standby's answer the active member's is overdue. One lost packet must not cost it the lead, and TCP
+/// waits up to three round trips to send that again on a connection that has been idle.
+fn patience_ms(round_trip_ms: u64) -> u64 {
+    PATIENCE_MS.max(3 * round_trip_ms.min(MAX_ROUND_TRIP_MS) + 50)
 }
 
 impl Pairs {
@@ -68,9 +81,12 @@ impl Leader {
         let (word, set) = (ask.word, self.publisher.lineage().pairs.get(&site));
         if set.is_some_and(|set| set.active.member == word.saved.disk.member) {
             self.pairs.unanswered.remove(&site);
-        } else if let Some(answer @ None) = self.pairs.unanswered.get_mut(&site) {
+        } else if let Some(Unanswered { called_ms, answer: answer @ None }) =
+            self.pairs.unanswered.get_mut(&site)
+        {
             let can_lead = word.role == Role::Following && word.saved.is_in_sync() && !word.is_leaving;
-            *answer = can_lead.then_some((now.steady_ms, ask));
+            let due_ms = now.steady_ms + patience_ms(now.steady_ms.saturating_sub(*called_ms));
+            *answer = can_lead.then_some((due_ms, ask));
         }
     }
 
@@ -84,15 +100,16 @@ impl Leader {
     /// in the same queues, so a leader that is slow replaces nobody.
     pub(crate) fn take_calls(&mut self, now: Now) -> BTreeSet<SiteId> {
         let heard_ms = self.heard_through(now).steady_ms;
-        let is_overdue = |_: &_, answer: &mut Option<(u64, Ask)>| {
-            answer.is_some_and(|(ms, _)| ms + PATIENCE_MS <= heard_ms)
-        };
-        for (site, answer) in Vec::from_iter(self.pairs.unanswered.extract_if(.., is_overdue)) {
+        let is_overdue = |_: &_, call: &mut Unanswered| call.answer.is_some_and(|(ms, _)| ms <= heard_ms);
+        for (site, Unanswered { answer, .. }) in
+            Vec::from_iter(self.pairs.unanswered.extract_if(.., is_overdue))
+        {
             answer
                 .into_iter()
                 .for_each(|(_, ask)| _ = self.decide(now, site, Ask { wish: Wish::Lead, ..ask }));
         }
-        self.pairs.calls.iter().for_each(|site| _ = self.pairs.unanswered.entry(*site).or_default());
+        let call = Unanswered { called_ms: now.steady_ms, answer: None };
+        self.pairs.calls.iter().for_each(|site| _ = self.pairs.unanswered.entry(*site).or_insert(call));
         std::mem::take(&mut self.pairs.calls)
     }
 

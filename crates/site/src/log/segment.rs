@@ -50,6 +50,8 @@ impl Segment {
                 let bytes = match entry.metadata() {
                     // Any length will do for a file that cannot be opened, but for none, which is no damage.
                     Err(error) if files::is_unreadable(&error) => 1,
+                    // Another thread has just removed it for its age.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                     metadata => metadata?.len(),
                 };
                 segments.push(Self { path: entry.path(), first, last: first, bytes, misread: None });
