@@ -24,7 +24,9 @@ impl Leader {
         self.sites.renumber(&mut report);
         let old_via = self.sites.via(site);
         let arrived = self.heard_through(now);
-        let Some(accepted) = self.sites.handle_report(arrived, site, arrival, &report) else { return };
+        let Some(accepted) = self.sites.handle_report(arrived, site, arrival, &report) else {
+            return self.keep_early_streams(site, report);
+        };
         let is_detour = self.sites.via(site).is_some_and(|via| Some(via) != old_via);
         let is_urgent_detour = is_detour && self.has_urgent_bytes_with(now, site);
         if self.witnesses.handle_named(site, report.witnessed) {

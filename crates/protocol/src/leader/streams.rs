@@ -13,9 +13,18 @@ use crate::monitor::ledger::Posting;
 use crate::timing::PROMISE_MS;
 use crate::{Now, SiteId};
 
+/// No more than this is kept of a site that has yet to be believed.
+const EARLY_BYTES: usize = 1 << 20;
+
 impl Leader {
     /// A keyed rule's sections name their stream and their offsets themselves, so they can be taken from any report.
     pub(super) fn take_streams(&mut self, now: Now, site: SiteId, report: &mut Report) {
+        let is_alike = |it: &Report| {
+            (it.process.incarnation, it.rules_digest) == (report.process.incarnation, self.rules.set.digest())
+        };
+        if let Some(mut early) = self.early_streams.remove(&site).filter(is_alike) {
+            self.take_streams(now, site, &mut early);
+        }
         let (mut sections, shared) =
             (std::mem::take(&mut report.ledgers), LazyCell::new(|| Arc::new(report.clone())));
         if self.sites.has_sent_too_much(now, site) {
@@ -29,6 +38,17 @@ impl Leader {
             let own = sections.extract_if(.., |(rule, _)| *rule == index).map(|(_, section)| section);
             let is_urgent = monitor.is_urgent();
             monitor.receive(now, site, &shared, own, |bytes| self.line.afford_copy(now, bytes, is_urgent));
+        }
+    }
+
+    /// A site's first answer to a new leader has the start of every stream, and a busy site's may be too old to be believed.
+    /// It is then read with the first report that is, as if it had been overtaken. Of several, that with most bytes is kept.
+    pub(super) fn keep_early_streams(&mut self, site: SiteId, report: Report) {
+        let bytes = |it: &Report| it.ledgers.iter().map(|(_, it)| it.chunk.bytes.len()).sum::<usize>();
+        let is_larger =
+            (self.early_streams.get(&site).map_or(0, bytes) + 1..=EARLY_BYTES).contains(&bytes(&report));
+        if is_larger && self.sites.is_inherited(site) {
+            self.early_streams.insert(site, report);
         }
     }
 

@@ -302,6 +302,32 @@ fn the_first_probe_of_a_new_leader_brings_an_update_that_was_lost() {
     assert!(took_ms.is_some_and(|ms| ms <= 500), "it took a second round trip: {took_ms:?} ms");
 }
 
+#[test]
+fn a_first_answer_that_is_too_old_to_be_believed_need_not_be_sent_again() {
+    let mut stage = with_firing_keys(SLOW, 1_500, false);
+    stage.run_to(ROUND + 30.0);
+    (0..1_500).for_each(|nth| stage.set(2, &format!("c{nth}"), [200_000 + 997 * nth, 150_000 + 13 * nth]));
+    stage.run_to(ROUND + 35.9);
+    kill_the_leader(&mut stage);
+    stage.bulk_delay_ms = 0;
+    assert!((0..100).any(|_| stage.run(10).contains("c1 → site-2")));
+    stage.held_up = Some(2);
+    stage.run(900);
+    stage.held_up = None;
+    let said = stage.run(60);
+    assert_eq!(answer(&stage, "acme"), Some((State::Safe, false)), "{said}");
+}
+
+#[test]
+fn a_site_whose_stream_begins_anew_late_in_a_round_has_the_time_to_state_it() {
+    let mut stage = slow_to_take_over(SLOW);
+    stall_the_first_round(&mut stage);
+    stage.run_to(ROUND + 3.0);
+    stage.restart_with(1, true);
+    stage.run(3_000);
+    assert!(!stage.was_uncertain_since(ROUND), "a site that has only just been asked is called missing");
+}
+
 /// Runs until the store has taken a commit of which no read lease knows.
 fn until_the_store_is_ahead(stage: &mut Stage, has_changed: impl Fn(&Stage) -> bool) {
     assert!((0..3_000).any(|_| (stage.run(10), has_changed(stage)).1));

@@ -117,7 +117,7 @@ pub(crate) struct Feed {
     pub(super) stated: Option<Stated>,
     /// Whether the round counts on it.
     pub(super) is_present: bool,
-    /// When that last changed, on the steady clock.
+    /// When that last changed, or its stream began anew within a round, on the steady clock.
     pub(super) joined_ms: u64,
     /// The last tick of the input that the site was known to have lost when the stream in the book began.
     pub(super) lost_through: Option<Tick>,

@@ -146,6 +146,12 @@ impl LedgerProver {
     pub(super) fn start_over(&mut self, now: Now, site: SiteId) {
         let (terms, dims) = (self.terms_for(site), self.dims());
         self.feeds.entry(site).and_modify(|feed| {
+            // It could not owe the new stream's update before now. Once in a round, so that no site holds that up for good.
+            if let Phase::Gathering(attempt) | Phase::Directing(attempt, _) = &self.phase
+                && feed.joined_ms <= attempt.since_ms
+            {
+                feed.joined_ms = now.steady_ms;
+            }
             feed.start_over(terms, dims);
             feed.open_limits(self.limits.opening());
             self.hold.apply_to(feed);
