@@ -258,11 +258,11 @@ impl CoordinatorClock {
         let voters = if is_pair || has_waited { times.len() } else { nodes };
         let count_agreeing =
             |clock: Clock| times.iter().filter(|time| time.confirms(clock.offset_ms(machine))).count();
-        if 2 * count_agreeing(self.clock) <= voters
-            && let Some(target_ms) = majority_beyond(&times, voters, self.clock.offset_ms(machine), 0)
-        {
-            self.clock = Clock::new(target_ms);
-        }
+        // A step goes only as far as most are sure to be, which over slow links may be too short for most to agree.
+        let has_most = |clock: &Clock| 2 * count_agreeing(*clock) > voters;
+        let stepped = || majority_beyond(&times, voters, before, 0).map(Clock::new);
+        let agreed = [self.clock, Clock::from_wall(machine)].into_iter().find(has_most);
+        self.clock = agreed.or_else(stepped).unwrap_or(self.clock);
         let agreeing = count_agreeing(self.clock);
         self.is_set = 2 * agreeing > voters && (agreeing > 1 || is_pair || nodes == 1);
         // Clocks that are each sound can be too far apart for most to agree. With two others heard, no one liar chose this time.
