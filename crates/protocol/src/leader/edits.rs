@@ -210,7 +210,8 @@ impl Leader {
         self.sites.set_rules(now, rules.set.with_incoming());
         (self.schedule, self.rules, self.lengthened) = (Schedule::set_by(&rules.set), rules, 0);
 
-        let (regions, last_sums) = (self.keyless_alerts(), super::past::last_sums(now, &self.running));
+        let (regions, last_sums) =
+            (self.keyless_alerts(), super::past::last_sums(now, &self.running, &self.scopes));
         let waits_through = self.waits_through(|_| false);
         let (running, scopes) = (std::mem::take(&mut self.running), std::mem::take(&mut self.scopes));
         let before = Before { running, scopes, places: places.clone(), may_go_on, last_sums, waits_through };

@@ -87,14 +87,14 @@ impl Leader {
 }
 
 /// What the monitors know of the sites' sums, for those that may follow them.
-pub(super) fn last_sums(now: Now, running: &[RunningRule]) -> LastSums {
+pub(super) fn last_sums(now: Now, running: &[RunningRule], scopes: &[Scope]) -> LastSums {
     let mut all = LastSums::default();
     // The room goes first to the rules that cannot page without last sums, and then to those that need the least of it.
     let mut rules = Vec::from_iter(running);
     rules.sort_by_cached_key(|it| (!may_fire_on_silence(&it.rule), it.rule.is_keyed()));
     for monitored in rules.into_iter().flat_map(|it| &it.monitored) {
         monitored.keyed().into_iter().for_each(|it| it.monitor.note_local_keys(&mut all));
-        monitored.monitor().note_last_sums(now, &mut all);
+        monitored.monitor().note_last_sums(now, &scopes[monitored.scope], &mut all);
         monitored.keyed().into_iter().for_each(|it| it.monitor.note_small_sites(now, &mut all));
     }
     all

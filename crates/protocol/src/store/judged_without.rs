@@ -47,6 +47,22 @@ impl JudgedWithout {
         }
     }
 
+    /// Every key has been judged without these sites. A new leader may still be expecting those that are listed already.
+    pub(crate) fn add(this: &mut Arc<Self>, rule: &Rule, sites: impl Iterator<Item = (SiteId, Lack)>) {
+        let earlier = this.sites.iter().filter(|_| this.is_of(rule)).map(|(site, lack)| (*site, *lack));
+        let all = Self { fingerprint: rule.wait_fingerprints[0], sites: earlier.chain(sites).collect() };
+        if all != **this {
+            *this = Arc::new(all);
+        }
+    }
+
+    /// Keeps the sites that still lack something.
+    pub(crate) fn retain(this: &mut Arc<Self>, lacks: impl Fn(&SiteId) -> bool) {
+        if !this.sites.keys().all(&lacks) {
+            Arc::make_mut(this).sites.retain(|site, _| lacks(site));
+        }
+    }
+
     /// Whether so much of a site was lacking, or more.
     pub(crate) fn has(&self, site: SiteId, lack: Lack) -> bool {
         self.sites.get(&site) >= Some(&lack)

@@ -250,3 +250,27 @@ fn a_new_disk_pages_no_customer_for_a_surge_against_its_past() {
     }
     assert_eq!(told(&stage), [""; 0], "a healthy customer has paged");
 }
+
+/// Its window still lacks most of its downtime as it leaves again, so its old word could fill that.
+#[test]
+fn a_site_that_was_well_for_a_lease_holds_no_page_when_it_leaves_again() {
+    let cases = [(25_000, 10, true), (5_000, 10, false), (25_000, 200, false)];
+    for (config, (back_ms, own, ends)) in totals("above = 270").iter().flat_map(|it| cases.map(|c| (it, c))) {
+        let mut stage = staged(&config.replace("window = '10s'", "window = '60s'"), [1; 3]);
+        set_totals(&mut stage, [900, 900, 1]);
+        stage.run_to(40.0);
+        stage.stop(0);
+        stage.cut_off.insert((1, 0));
+        stage.run_to(90.0);
+        set_totals(&mut stage, [own, 1, 1]);
+        let (from, through) = (Stage::tick_ending(40.0), Stage::tick_ending(90.0));
+        stage.gaps[0] = Gaps::from_iter([Gap { from, through, is_nameless: true, ..Gap::WHOLE }]);
+        stage.restart(0);
+        stage.run(back_ms);
+        stage.stop(0);
+        stage.run(15_000);
+        bring_back(&mut stage, 1);
+        stage.run(12_000);
+        assert_eq!(told(&stage), ["firing", "resolved"][..1 + usize::from(ends)], "{back_ms} {own} {config}");
+    }
+}

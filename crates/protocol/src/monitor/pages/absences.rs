@@ -7,9 +7,10 @@ use itertools::izip;
 use safezone_rules::{Rule, Window};
 
 use super::last_words::LastWords;
-use crate::monitor::parts::LastWord;
+use crate::monitor::parts::alone::{Alone, CountOver};
 use crate::monitor::parts::evidence::fires_on_silence;
 use crate::monitor::parts::rows::{KeyId, Rows};
+use crate::monitor::parts::{LastWord, memory_ticks};
 use crate::monitor::scope::Scope;
 use crate::store::{JudgedWithout, Lack};
 use crate::{Caveat, Gap, GapKind, Gaps, Part, Reason, SiteId, Tick};
@@ -127,8 +128,6 @@ pub(super) struct Young {
     pub lacks_metric: Vec<bool>,
 }
 
-type CountOver<'a> = dyn Fn(KeyId, &[SiteId]) -> Option<u64> + Sync + 'a;
-
 /// What one round lacks, for all its keys.
 pub(in crate::monitor) struct Lacks<'a> {
     pub tick: Tick,
@@ -142,13 +141,10 @@ pub(in crate::monitor) struct Lacks<'a> {
     pub has_more_for_pages: bool,
     /// What an earlier monitor last heard of each site, if this one has only just begun.
     pub former_words: &'a BTreeMap<SiteId, LastWord>,
-    /// For a distinct count, the part of a missing site's values of a key that no other site had. Where that is not known,
-    /// as after a takeover, all of them are taken to be its own.
-    pub alone: BTreeMap<(SiteId, KeyId), f64>,
-    /// A key's distinct count over some of the sites at hand, if they may share values.
+    pub alone: Alone,
     pub count_over: &'a CountOver<'a>,
     young: Option<Young>,
-    dropped: Vec<SiteId>,
+    pub(super) dropped: Vec<SiteId>,
     /// The last words of the missing sites that would not have forgotten their silent keys yet.
     remembering: Vec<&'a LastWord>,
     /// The sites in the round, in order, each with its own sums once they have been asked for.
@@ -169,10 +165,6 @@ impl<'a> Lacks<'a> {
         self.parts.binary_search_by_key(&site, |(site, _)| *site).is_ok()
     }
 
-    pub fn is_dropped(&self, site: SiteId) -> bool {
-        self.dropped.binary_search(&site).is_ok()
-    }
-
     pub fn part(&self, site: SiteId, key: KeyId) -> Option<&[i128]> {
         let nth = self.parts.binary_search_by_key(&site, |(site, _)| *site).ok()?;
         self.parts[nth].1.get_or_init(|| (self.part_of)(site)).get(key)
@@ -190,11 +182,6 @@ impl<'a> Lacks<'a> {
         };
         self.remembering.iter().any(|word| has_it(word)) && fires_on_silence(rule)
     }
-}
-
-/// For so long after a site went missing, it may be all that knows of a silent key.
-pub(in crate::monitor) fn memory_ticks(rule: &Rule) -> u64 {
-    rule.span_ticks().max(rule.unseen_for_ticks()) + rule.key_limits.forget_after_ticks
 }
 
 /// Whether a gap is only the time before its rule could be counted.
@@ -224,15 +211,9 @@ impl Absences {
 
     /// Every key has been judged without the absences up to this `serial`.
     pub fn note_met(&mut self, rule: &Rule, serial: u64) {
-        let met =
-            self.by_site.iter().filter(|(_, it)| it.serial <= serial).map(|(site, it)| (*site, it.lack));
-        let is_alike = self.judged_without.is_of(rule);
-        // A new leader may still be expecting the sites that the last went without.
-        let earlier = self.judged_without.sites.iter().filter(|_| is_alike).map(|(site, it)| (*site, *it));
-        let all =
-            JudgedWithout { fingerprint: rule.wait_fingerprints[0], sites: earlier.chain(met).collect() };
-        if serial > 0 && all != *self.judged_without {
-            self.judged_without = Arc::new(all);
+        let met = self.by_site.iter().filter(|(_, it)| it.serial <= serial);
+        if serial > 0 {
+            JudgedWithout::add(&mut self.judged_without, rule, met.map(|(site, it)| (*site, it.lack)));
         }
     }
 
@@ -286,9 +267,7 @@ impl Absences {
         let Some(has_sums) = has_sums else { return };
         let is_member = |site: SiteId| scope.members.binary_search(&site).is_ok();
         self.by_site.retain(|site, _| is_member(*site) && lacks(*site));
-        if !self.judged_without.sites.keys().all(|site| self.by_site.contains_key(site)) {
-            Arc::make_mut(&mut self.judged_without).sites.retain(|site, _| self.by_site.contains_key(site));
-        }
+        JudgedWithout::retain(&mut self.judged_without, |site| self.by_site.contains_key(site));
         // A site that is back may leave again before it has sent any sums.
         self.words.retain(rule, tick, |site, word| {
             is_member(site) && (lacks(site) || tick <= word.tick || !has_sums(site))
@@ -335,7 +314,7 @@ impl Absences {
             Some(self.words.of(*site).filter(|_| is_recent && rule.key_limits.forget_after_ticks > 0)?.0)
         };
         Lacks {
-            alone: BTreeMap::new(),
+            alone: Alone::new(),
             count_over: &|_, _| None,
             tick,
             serial: self.serial,

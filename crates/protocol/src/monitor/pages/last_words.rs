@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 
-use crate::monitor::parts::LastWord;
-use crate::monitor::parts::rows::{KeyId, Rows, add_scaled, is_negative, stretch};
+use crate::monitor::parts::rows::{KeyId, Rows, add_scaled, has_records_enough, is_negative, stretch};
+use crate::monitor::parts::{LastWord, may_fire_on_silence};
 use crate::sums::{add_up, difference};
 use crate::{Caveat, SiteId, Tick};
 
@@ -90,6 +90,8 @@ impl LastWords {
         let none = vec![0; rule.condition.dims()];
         // An older floor fills the hole as older sums do, and no more of it than makes up the better of the two floors.
         let most = uncovered.iter().copied().fold(0.0, f64::max);
+        // Rule 1. Traffic comes back slowly, so a site's first records say too little of a low total.
+        let may_stand_in = word.has_returned && !is_lost && most < 1.0 && !may_fire_on_silence(rule);
         let had = |key: KeyId| old.and_then(|it| it.floors.get(key)).map(|floor| floor[0]);
         let only_before = old.into_iter().flat_map(|it| it.floors.iter());
         let only_before = only_before.filter(|(key, _)| word.floors.get(*key).is_none());
@@ -114,8 +116,11 @@ impl LastWords {
                             old.iter().zip(own).filter_map(|(had, has)| short(*had, *has)).reduce(f64::max)
                         }
                     };
-                    let most = most.unwrap_or(1.0);
-                    add_scaled(rule, &mut sums, old, uncovered.iter().map(|part| part.min(most)));
+                    let parts = uncovered.iter().map(|part| part.min(most.unwrap_or(1.0)));
+                    match may_stand_in && has_records_enough(rule, own) {
+                        true => add_scaled(rule, &mut sums, own, parts.map(stretch)),
+                        false => add_scaled(rule, &mut sums, old, parts),
+                    }
                 }
                 None if is_lost || had(key).is_some() => {}
                 None => add_scaled(rule, &mut sums, own, uncovered.iter().copied().map(stretch)),

@@ -21,6 +21,6 @@ mod machine;
 mod tests;
 mod values;
 
-pub(super) use self::absences::{Absences, Lacks, Run, memory_ticks};
+pub(super) use self::absences::{Absences, Lacks, Run};
 pub(super) use self::machine::{Evidence, Found, Grade, Sides, Waits, next};
 pub(super) use self::values::{Level, Onset, Values, Word};

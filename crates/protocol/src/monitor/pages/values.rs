@@ -5,15 +5,15 @@ use std::iter::repeat;
 
 use itertools::{Itertools, izip};
 use safezone_rules::Rule;
-use safezone_rules::distinct::COUNT_SUM;
 use safezone_zones::{Finding, Limit, Undefined};
 
 use super::absences::{Absent, Lacks, Run};
 use super::machine::first_opened;
 use crate::message::Goal;
 use crate::monitor::parts::Crowded;
+use crate::monitor::parts::alone::{Total, recount};
 use crate::monitor::parts::evidence::{excess_under, fires_on_silence};
-use crate::monitor::parts::rows::{KeyId, add_scaled, is_negative, stretch};
+use crate::monitor::parts::rows::{KeyId, add_scaled, has_records_enough, is_negative, stretch};
 use crate::store::Track;
 use crate::sums::{add_up, difference};
 use crate::{Bounds, Cut, SiteId, Tick};
@@ -107,12 +107,9 @@ impl<'a> Values<'a> {
     fn sums_without(&self, except: &[SiteId]) -> Vec<i128> {
         let parts = except.iter().filter_map(|site| self.lacks.part(*site, self.key));
         let mut sums = parts.fold(self.sums.to_vec(), |sums, part| difference(&sums, part));
-        // The other sites may have their values too.
         if self.rule.is_distinct() && sums != self.sums {
-            let others =
-                self.lacks.at_hand().filter(|site| !except.contains(site) && !self.is_crowded(*site));
-            let count = (self.lacks.count_over)(self.key, &Vec::from_iter(others));
-            count.into_iter().for_each(|count| sums[COUNT_SUM] = self.sums[COUNT_SUM].min(count.into()));
+            let others = self.lacks.at_hand().filter(|it| !except.contains(it) && !self.is_crowded(*it));
+            recount(&mut sums, self.sums, (self.lacks.count_over)(self.key, &Vec::from_iter(others)));
         }
         sums
     }
@@ -124,12 +121,11 @@ impl<'a> Values<'a> {
 
     /// The sites whose own records may stand in for their last words: they have had a lease of those, and have lost none.
     fn returned(&self, lease: u64) -> Vec<SiteId> {
-        let (condition, least) = (&self.rule.condition, i128::from(self.rule.condition.min_records.max(1)));
         let speaks_for_itself = |it: &&Absent<'_>| {
             it.holes_ended.is_some_and(|tick| self.tick() >= tick + lease)
                 && !it.counts_in(Run::Status)
                 && it.weights(self.run, false).iter().all(|part| *part < 1.0)
-                && self.lacks.part(it.site, self.key).is_some_and(|own| condition.count(own) >= least)
+                && self.lacks.part(it.site, self.key).is_some_and(|own| has_records_enough(self.rule, own))
         };
         self.absent().filter(speaks_for_itself).map(|it| it.site).collect()
     }
@@ -184,7 +180,7 @@ impl<'a> Values<'a> {
             add_scaled(self.rule, &mut sums, &covered, young.uncovered.iter().copied().map(stretch));
         }
         let is_low = !self.words().is_empty() && fires_on_silence(self.rule);
-        let (others, mut least) = (OnceCell::new(), None);
+        let (others, mut total) = (OnceCell::new(), Total::of(sums));
         for (absent, word) in self.words().iter().filter(|(it, _)| !is_in(except, it) && !is_in(own, it)) {
             // Rule 4.
             let has_run_out = absent.has_run_out && (is_low || !self.has_left_during(absent, track));
@@ -195,19 +191,7 @@ impl<'a> Values<'a> {
                 Word::Sums(_) if is_low && self.have_others_halved(absent, &others) => {}
                 Word::Sums(word) => {
                     let alone = self.lacks.alone.get(&(absent.site, self.key)).filter(|_| absent.is_missing);
-                    // Whatever it has shared, the fleet has no fewer values than this site.
-                    if alone.is_some() {
-                        let mut own = vec![0; sums.len()];
-                        add_scaled(self.rule, &mut own, word, weights.iter().copied());
-                        least = least.max(Some(own[COUNT_SUM]));
-                    }
-                    let parts = [1.0, alone.copied().unwrap_or(1.0)].into_iter().chain(repeat(1.0));
-                    add_scaled(
-                        self.rule,
-                        &mut sums,
-                        word,
-                        weights.iter().zip(parts).map(|(weight, part)| weight * part),
-                    );
+                    total.add(self.rule, word, weights, alone.copied());
                 }
                 // A floor is of all windows together, and the hole of a site that is stretched has been filled.
                 Word::Floor(_) if !absent.is_missing && most < 1.0 && self.is_evened(absent) => {}
@@ -215,8 +199,7 @@ impl<'a> Values<'a> {
             }
             is_known |= most > 0.0;
         }
-        least.into_iter().for_each(|least| sums[COUNT_SUM] = sums[COUNT_SUM].max(least));
-        is_known.then_some((sums, floors))
+        is_known.then(|| (total.into_sums(), floors))
     }
 
     /// Whether a site's hole has reached a window of the past, of which its last word has nothing.
@@ -388,7 +371,8 @@ impl<'a> Values<'a> {
 
     /// False for a site that rule 8 has dropped.
     pub fn counts(&self, site: SiteId) -> bool {
-        self.get(site).is_some() || (self.lacks.is_at_hand(site) && !self.lacks.is_dropped(site))
+        self.get(site).is_some()
+            || (self.lacks.is_at_hand(site) && self.lacks.dropped.binary_search(&site).is_err())
     }
 
     /// Whether it has no site to go by, and its sites may only be cut off.
@@ -438,10 +422,8 @@ impl<'a> Values<'a> {
         let (crowded, since) = self.crowded;
         let full =
             crowded.sites.iter().filter(move |_| crowded.has_records && (is_retaken || since == self.tick()));
-        self.absent()
-            .filter(may_explain)
-            .map(|it| (it.site, it.since))
-            .chain(full.map(move |site| (*site, since)))
+        let absent = self.absent().filter(may_explain).map(|it| (it.site, it.since));
+        absent.chain(full.map(move |site| (*site, since)))
     }
 
     pub fn still_explains(&self, site: SiteId, since: Tick, lease: u64) -> bool {

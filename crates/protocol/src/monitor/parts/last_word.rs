@@ -1,8 +1,15 @@
 //! What a prover hands over of a site that has left, or whose sums have got a gap.
 
+use safezone_rules::Rule;
+
 use super::rows::{KeyId, Rows};
 use crate::message::ledger::Hashing;
 use crate::{Caveat, Gaps, LogId, Tick};
+
+/// For so long after a site went missing, it may be all that knows of a silent key.
+pub(in crate::monitor) fn memory_ticks(rule: &Rule) -> u64 {
+    rule.span_ticks().max(rule.unseen_for_ticks()) + rule.key_limits.forget_after_ticks
+}
 
 /// The last that a prover had of one site.
 #[derive(Clone, Debug, Default)]
@@ -14,6 +21,8 @@ pub(crate) struct LastWord {
     pub sums: Rows,
     /// Whether the last loss of the site's input had left every window by then. Not stored.
     pub is_past_loss: bool,
+    /// Whether the site had had a lease of records since its holes. Not stored.
+    pub has_returned: bool,
     /// What the site added to the margins of other keys. A positive floor is in
     /// [harmless records](safezone_zones::KeyZones::harmless_record), since a limit may be edited while the site is away.
     /// A negative one is a margin of the default zone.

@@ -1,11 +1,13 @@
 //! What single sites add to a value: their sums by key, their last words, and which of them moved it.
 
+pub(super) mod alone;
 pub(super) mod evidence;
 mod last_word;
 pub(super) mod rows;
 
 pub use self::evidence::may_fire_on_silence;
 pub(crate) use self::last_word::LastWord;
+pub(super) use self::last_word::memory_ticks;
 use crate::SiteId;
 
 /// The sites that may have left a key's records out for lack of room.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Monitor, Prover};
 use crate::monitor::parts::rows::{Rows, add_scaled};
 use crate::monitor::parts::{LastWord, may_fire_on_silence};
+use crate::monitor::scope::Scope;
 use crate::store::generation::scope_digest;
 use crate::timing::ABSENCE_TICKS;
 use crate::{Gaps, LogId, Now, SiteId, Tick};
@@ -119,6 +120,7 @@ impl Word {
             all_sites: Rows::default(),
             nameless_debts: None,
             is_past_loss: false,
+            has_returned: false,
             tick,
             log,
             gaps,
@@ -262,7 +264,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     }
 
     /// Adds what it knows to `all`, which must have its names by now.
-    pub fn note_last_sums(&self, now: Now, all: &mut LastSums) {
+    pub fn note_last_sums(&self, now: Now, scope: &Scope, all: &mut LastSums) {
         let (rule, tick) = (&**self.rule(), now.tick());
         all.first.extend(may_fire_on_silence(rule).then(|| self.digest_of_sums()));
         let entries = all.entries.entry(self.digest_of_sums()).or_default();
@@ -282,7 +284,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
         }
         let recalled = words.recalled().map(|(site, word)| (site, word.clone()));
         let newest = self.prover.newest_words(ROWS_MAX.saturating_sub(all.rows_at_hand)).into_iter();
-        let newest = newest.filter_map(|(site, word)| Some((site, words.filled(rule, site, word)?)));
+        let newest = newest.filter_map(|(site, word)| {
+            Some((site, words.filled(rule, site, self.appraised(site, word, scope))?))
+        });
         let by_site = BTreeMap::from_iter(recalled.chain(newest));
         all.rows_at_hand += by_site.values().map(rows_in).sum::<usize>();
         entries

@@ -13,9 +13,10 @@ use super::slices::StepWork;
 use super::watch::Basis;
 use super::watches::Mark;
 use super::{Cover, Monitor, Prover, lacks_sums};
+use crate::monitor::parts::LastWord;
 use crate::monitor::scope::Scope;
 use crate::timing::PROMISE_MS;
-use crate::{Caveat, GapKind, Gaps, Now, Reason, SiteId, TICK_MS, Tick};
+use crate::{Caveat, Gap, GapKind, Gaps, Now, Reason, SiteId, TICK_MS, Tick};
 
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Whether its findings are put off, since sites are about to return that have left no last word. The leader has a
@@ -84,10 +85,19 @@ impl<P: Prover + ?Sized> Monitor<P> {
                     })
                     .cloned(),
             );
-            let reach = self.subject.names.rule().reach_ticks();
-            word.is_past_loss = scope.last_loss(site).is_some_and(|through| word.tick >= through + reach);
+            let word = self.appraised(site, word, scope);
             self.absences.words.add(self.subject.names.rule(), site, word, now.tick());
         }
+    }
+
+    /// A prover's word, with what the leader knows of how far that can be trusted.
+    pub(super) fn appraised(&self, site: SiteId, word: LastWord, scope: &Scope) -> LastWord {
+        let reach = self.rule().reach_ticks();
+        let is_old =
+            |gap: &Gap| !gap.is_growing && word.tick >= gap.through + self.subject.lease_ms / TICK_MS;
+        let is_past_loss = scope.last_loss(site).is_some_and(|through| word.tick >= through + reach);
+        let has_returned = word.gaps.iter().all(is_old);
+        LastWord { is_past_loss, has_returned, ..word }
     }
 
     /// Takes in all of a round but its findings, which it gives to be judged.

@@ -9,7 +9,7 @@ use safezone_rules::GroupKey;
 use super::findings::has_records;
 use super::{LedgerMonitor, LedgerProver};
 use crate::message::ledger::{KeyId, Statement};
-use crate::monitor::pages::memory_ticks;
+use crate::monitor::parts::memory_ticks;
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::prover::Slot;
 use crate::monitor::statuses::{Keys, LastSums};
