@@ -180,7 +180,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
         for inputs in inputs.into_iter().flatten() {
             let word = self.absences.words.of(inputs.site).map(|(word, _)| word);
             let word = word.filter(|word| word.log == inputs.log && round.tick <= word.tick);
-            gaps.extend(word.map(|word| (inputs.site, word.gaps.clone())));
+            let Some(word) = word else { continue };
+            // A stored word has been filled and lists no gaps. But every cut after a loss lacks that input.
+            let all = gaps.insert(inputs.site, word.gaps.clone()).unwrap_or_default();
+            let lost = all.iter().filter(|gap| gap.cause == Caveat::LostInput && gap.through < round.tick);
+            gaps.entry(inputs.site).or_default().extend(lost.cloned());
         }
         for (site, holes) in &round.holes {
             let gaps = gaps.entry(*site).or_default();
