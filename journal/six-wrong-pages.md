@@ -39,6 +39,8 @@ The checker also follows the new end of an explanation: it allows a page there, 
 
 ## What is left
 
+The shrunk run and the five seeds below [have since been traced](last-wrong-pages.md).
+
 - A failure that is at its worst by the first cut never doubles, and neither does a share of over a half. It looks just like still data. In a fleet where some site comes or goes every few seconds, the comparison keeps starting again.
 - A new disk's word is still refused if its loss has been accepted, and the store keeps the old disk's word until the site leaves. Both are by reading.
 - In a shrunk form of 9945012, one page stays open for 30 s or more. A paused site first reports a tick from within its pause, which becomes its word. The checker seems not to allow for such a word. That was not mended, and the saved plan is the whole seed.
