@@ -63,7 +63,7 @@ The first was taken out. The second stays, since stored words are now appraised 
 
 ## What was run
 
-`monitor/pages` has 1,496 lines. It had 1,519 after distinct counts. About 25 were moved out: how counts of distinct values add up, and the upkeep of the stored list of sites.
+`monitor/pages` has 1,498 lines. Distinct counts had taken it to about 1,530. **It is under 1,500 only because some 35 were moved out**: how counts of distinct values add up, how long a silent key is remembered, and the upkeep of the stored list of sites.
 
 | On | What |
 |---|---|
