@@ -38,11 +38,11 @@ def get(url, path):
     return Client(url).call(path)
 
 
-def wait_for(condition, timeout_s):
+def wait_for(condition, timeout_s, pause_s=0.01):
     """The condition's first true value, or None."""
     deadline = time.monotonic() + timeout_s
     while time.monotonic() < deadline:
         if value := condition():
             return value
-        time.sleep(0.01)
+        time.sleep(pause_s)
     return None

@@ -95,6 +95,7 @@ Older entries use the names that the code had then:
 |---|---|
 | [judging pages by the rules](judging-pages-by-the-rules.md) | The checker of the nine rules, and their score beside that of b222729a |
 | [five redesigns at once](five-redesigns.md), [their changes to tests](review-of-tests-changed-after-b222729a.md), [an outside check](outside-check-of-the-redesigns.md) | What was run on them together, what failed, and what is left to do |
+| [an outside check of 0.3.0](outside-check-of-0.3.0.md) | Every promise on the last builds, the upgrade from 0.2.0, and five late changes with their opposites |
 | [backtest](backtest.md), [simulator](simulator.md), [real processes](real-process-harness.md), [fuzzing](fuzzing.md) | The test beds, and the bugs that they found |
 | [checker](checker.md) | Telling a wrong answer from a late one, and what is still excused |
 | [judges that excuse less](judges-that-excuse-less.md), [tests that went with rewrites](tests-that-went-with-rewrites.md) | The excuses that were taken out of the checker, and what covers the faults whose scripts no longer run |
