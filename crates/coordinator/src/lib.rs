@@ -42,3 +42,10 @@ pub use options::Options;
 pub use page_source::news_for_pager;
 pub use store::{CopyArgs, ForkArgs};
 pub use workers::WORKERS;
+
+/// The leader's part of a query, for the simulator.
+pub mod asking {
+    pub use crate::query::preview::Trial;
+    pub use crate::query::rows::{answer, subject};
+    pub use crate::query::{Deposed, Findings, Host, LEAD, Pace, Rounds, Subject, inquire};
+}

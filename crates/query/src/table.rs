@@ -109,6 +109,12 @@ impl Table {
         }
     }
 
+    /// A rule with no keys has its one window even while that has no records.
+    pub(crate) fn add_the_one_row(&mut self) {
+        let key = KeyRef::new(&[]);
+        self.row(key, self.hash(key));
+    }
+
     /// Gives each row the count of its values, once it has all of its records.
     pub fn count_values(&mut self) {
         self.sets.0.resize_with(self.rows.len(), Smallest::default);

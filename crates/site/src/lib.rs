@@ -59,7 +59,7 @@ use safezone_net::files;
 pub use checkpoint::Checkpoint;
 pub use daemon::{SiteArgs, run};
 pub use http::ingest::Answer;
-pub use log::{RECORD_TICKS, columns};
+pub use log::{RECORD_TICKS, Translation, columns};
 #[cfg(fuzzing)]
 pub use log::{format, frame};
 

@@ -22,6 +22,7 @@ mod leases;
 mod lookups;
 mod loss;
 mod pages;
+pub mod queries;
 mod ranges;
 mod record;
 mod rule;

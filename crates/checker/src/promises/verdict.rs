@@ -56,6 +56,10 @@ pub enum Promise {
     NoneOpensWhileStill,
     /// Nor does any of those end one.
     NoneEndsWhileStill,
+    /// A query's rows are exact for the sites that it says it has, and what it calls proved is the true top.
+    QueryTrue,
+    /// A query leaves out no site that nothing is wrong with.
+    QueryAnswered,
 }
 
 impl Promise {
@@ -167,6 +171,9 @@ pub struct Counts {
     /// The alerts that were judged while their data stood still.
     #[serde(default)]
     pub still_alerts: u64,
+    /// The answers to queries and previews that were found to be true.
+    #[serde(default)]
+    pub queries_checked: u64,
 }
 
 impl Counts {
@@ -192,6 +199,7 @@ impl Counts {
         self.incidents_checked += other.incidents_checked;
         self.tickets_checked += other.tickets_checked;
         self.still_alerts += other.still_alerts;
+        self.queries_checked += other.queries_checked;
     }
 }
 
@@ -215,6 +223,9 @@ impl fmt::Display for Counts {
                 "{} rules were owed a ticket for a crossing that could not page",
                 self.tickets_checked
             )?;
+        }
+        if self.queries_checked > 0 {
+            writeln!(f, "{} answers to queries and previews were true", self.queries_checked)?;
         }
         if self.still_alerts > 0 {
             writeln!(f, "{} alerts were judged while their data stood still", self.still_alerts)?;

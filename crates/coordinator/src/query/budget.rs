@@ -22,14 +22,14 @@ const LANES_AT_ONCE: [usize; 2] = [1, 4];
 pub struct Bucket(Mutex<Option<Instant>>);
 
 impl Bucket {
-    pub fn spend(&self, cost: Duration) {
-        let (mut full_at, now) = (lock(&self.0), Instant::now());
+    pub fn spend(&self, now: Instant, cost: Duration) {
+        let mut full_at = lock(&self.0);
         *full_at = Some(full_at.map_or(now, |at| at.max(now)) + cost);
     }
 
     /// How long it takes until it is full.
-    pub fn debt(&self) -> Duration {
-        lock(&self.0).map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now()))
+    pub fn debt(&self, now: Instant) -> Duration {
+        lock(&self.0).map_or(Duration::ZERO, |at| at.saturating_duration_since(now))
     }
 }
 
@@ -86,7 +86,7 @@ impl Budgets {
 impl Pass {
     /// Refuses if the budget is spent.
     pub fn check(&self) -> Result<(), ApiError> {
-        let Some(wait) = self.account.bucket.debt().checked_sub(BURST) else { return Ok(()) };
+        let Some(wait) = self.account.bucket.debt(Instant::now()).checked_sub(BURST) else { return Ok(()) };
         let seconds = wait.as_secs() + 1;
         Err(ApiError::too_many(
             seconds,
@@ -100,12 +100,12 @@ impl Pass {
 
     /// In the long run, a token keeps the sites or the leader at work for a quarter of the time.
     pub fn pay_for_work(&self, work: Duration) {
-        self.account.bucket.spend(4 * work);
+        self.account.bucket.spend(Instant::now(), 4 * work);
     }
 
     /// In the long run, it gets four queries a second, or 1,000 answers.
     pub fn pay_for_query(&self, answers: u32) {
-        self.account.bucket.spend(Duration::from_millis(250 + u64::from(answers)));
+        self.account.bucket.spend(Instant::now(), Duration::from_millis(250 + u64::from(answers)));
     }
 }
 

@@ -11,8 +11,10 @@ use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 use super::rounds::{Deposed, Rounds};
-use super::{Findings, Subject, unions};
-use crate::driver::Handle;
+use super::{Findings, Host, Subject, unions};
+
+/// So long after a call, the leader's clock has reached the tick of every record that was acknowledged before it, at whichever site.
+pub const LEAD: Duration = Duration::from_millis(MAX_PRESENT_LEAD_MS);
 
 /// How long it waits for the sites' scans, and for each other round.
 const SCAN_PATIENCE: Duration = Duration::from_secs(10);
@@ -30,20 +32,19 @@ const SURE_TICKS: u64 = 6000;
 /// The sites that were asked and are left out, each with why unless it was silent.
 pub type Missing = BTreeMap<SiteId, Option<String>>;
 
-/// `None` if a site needs its log, and may not read it.
+/// Asks about a window that ends `not_before` an instant. `None` if a site needs its log, and may not read it.
 pub async fn inquire(
-    driver: &Handle,
-    rounds: &mut Rounds<'_>,
+    rounds: &mut Rounds<'_, impl Host>,
     subject: &Subject,
-    may_read_logs: bool,
+    not_before: Instant,
 ) -> Result<Option<Findings>, Deposed> {
+    let (host, may_read_logs) = (rounds.host, rounds.may_read_logs());
     rounds.keep_pace().await;
-    let views = driver.call(|machine, now| Some((machine.sites(now).ok()?, machine.now(now)))).await;
-    let ((views, now), began) = (views.flatten().ok_or(Deposed)?, Instant::now());
+    let ((views, now), began) = (rounds.look().await?, host.now());
     let present = views.iter().filter(|view| view.present);
     let (sites, classes): (Vec<_>, Vec<_>) =
         present.filter_map(|it| Some((it, subject.class_of(it.site)?))).unzip();
-    let tick = last_tick(subject, now);
+    let tick = last_tick(subject, now, not_before.saturating_duration_since(began));
     let due = began + Duration::from_millis(tick.end_ms().saturating_sub(now.unix_ms));
     let mut missing = Missing::new();
     let since = since(rounds, subject, &sites, tick, &mut missing).await?;
@@ -57,7 +58,7 @@ pub async fn inquire(
         .for_each(|it| inquiry.give_up(it));
 
     let (mut requests, mut first_round) = (inquiry.next_round(), None);
-    while !requests.is_empty() && began.elapsed() < LAST_ROUND {
+    while !requests.is_empty() && host.now() < began + LAST_ROUND {
         let asked = Vec::from_iter(requests.iter().map(|(index, _)| *index));
         let question = |(index, request): (usize, _)| {
             let SiteView { site, via, .. } = *sites[index];
@@ -115,9 +116,9 @@ pub async fn inquire(
 }
 
 /// A site has a running rule's sums only as it seals a tick, so that must be to come. It has keys only at some ticks.
-fn last_tick(subject: &Subject, now: Now) -> Tick {
+fn last_tick(subject: &Subject, now: Now, lead: Duration) -> Tick {
     if subject.scope.running.is_none() {
-        return now.tick();
+        return Tick::at(now.unix_ms + u64::try_from(lead.as_millis()).unwrap_or(MAX_PRESENT_LEAD_MS));
     }
     let step = if subject.scope.query.by.is_empty() { 1 } else { BEAT_STEP_TICKS };
     Tick(Tick::at(now.unix_ms + MAX_PRESENT_LEAD_MS).0.next_multiple_of(step))
@@ -125,7 +126,7 @@ fn last_tick(subject: &Subject, now: Now) -> Tick {
 
 /// The first tick that counts, if the window reaches back further than some site can read its log.
 async fn since(
-    rounds: &mut Rounds<'_>,
+    rounds: &mut Rounds<'_, impl Host>,
     subject: &Subject,
     sites: &[&SiteView],
     tick: Tick,
@@ -137,7 +138,7 @@ async fn since(
     let questions =
         Vec::from_iter(sites.iter().map(|view| (view.site, Route::Via(view.via), Question::Reach)));
     let (mut answers, mut latest) =
-        (rounds.ask(questions.into_iter(), Instant::now(), ROUND_PATIENCE).await?, Tick(0));
+        (rounds.ask(questions.into_iter(), rounds.host.now(), ROUND_PATIENCE).await?, Tick(0));
     for view in sites {
         match answers.remove(&view.site) {
             Some(Answer::Reach(first)) => latest = latest.max(Tick(first)),

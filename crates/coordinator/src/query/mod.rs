@@ -5,6 +5,7 @@
 
 mod budget;
 pub mod explain;
+mod host;
 mod inquire;
 pub mod preview;
 mod rounds;
@@ -19,13 +20,14 @@ use std::time::Duration;
 use futures::future::select_all;
 use safezone_net::http::ApiError;
 use safezone_protocol::lookup::{LANES, LOG_LANE};
-use safezone_protocol::timing::MAX_PRESENT_LEAD_MS;
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use self::budget::Budgets;
 pub use self::budget::{Asker, Pass};
-use self::rounds::{Pace, Rounds};
+pub use self::host::Host;
+pub use self::inquire::{LEAD, inquire};
+pub use self::rounds::{Deposed, Pace, Rounds};
 pub use self::subject::{Findings, Subject, Wanted};
 use crate::driver::Handle;
 
@@ -50,15 +52,15 @@ impl Queries {
         pass: &Pass,
         subject: &Arc<Subject>,
     ) -> Result<Findings, ApiError> {
-        if subject.scope.running.is_some() {
-            if let Some(findings) = self.ask_in_a_lane(driver, pass, subject, false).await? {
-                return Ok(findings);
-            }
-        } else if pass.asker != Asker::Pages {
-            // By then the leader's clock has reached the ticks of those records, at whichever site. A page is about older ones.
-            sleep(Duration::from_millis(MAX_PRESENT_LEAD_MS)).await;
+        // A page is about older records.
+        let not_before = Instant::now() + if pass.asker == Asker::Pages { Duration::ZERO } else { LEAD };
+        let ask = |may_read_logs| self.ask_in_a_lane(driver, pass, subject, (not_before, may_read_logs));
+        if subject.has_running_sums()
+            && let Some(findings) = ask(false).await?
+        {
+            return Ok(findings);
         }
-        self.ask_in_a_lane(driver, pass, subject, true).await?.ok_or_else(changing)
+        ask(true).await?.ok_or_else(changing)
     }
 
     /// `None` if a site needs its log, and may not read it. It goes on, and is paid for, even if the caller leaves.
@@ -67,7 +69,7 @@ impl Queries {
         driver: &Handle,
         pass: &Pass,
         subject: &Arc<Subject>,
-        may_read_logs: bool,
+        (not_before, may_read_logs): (Instant, bool),
     ) -> Result<Option<Findings>, ApiError> {
         let lanes = self.lanes.iter().enumerate().filter(|(lane, _)| (*lane == LOG_LANE) == may_read_logs);
         let lanes =
@@ -82,7 +84,7 @@ impl Queries {
             (driver.clone(), pass.clone(), subject.clone(), self.pace.clone());
         let asking = tokio::spawn(async move {
             let (_turn, _held, mut rounds) = (turn, held, Rounds::new(&driver, &pace, lane));
-            let findings = inquire::inquire(&driver, &mut rounds, &subject, may_read_logs).await;
+            let findings = inquire(&mut rounds, &subject, not_before).await;
             pass.pay_for_query(rounds.answers);
             pass.pay_for_work(if may_read_logs { rounds.waited } else { Duration::ZERO });
             findings

@@ -20,6 +20,7 @@ const BYTES: (usize, usize) = (16 << 20, 1 << 20);
 
 /// A rule that is to be tried.
 pub struct Trial {
+    /// What the sites are to be asked.
     pub subject: Arc<Subject>,
     limits: Limits,
     warnings: Vec<String>,
@@ -45,11 +46,13 @@ impl Trial {
         Ok(Self { subject: subject.into(), limits, warnings })
     }
 
+    /// The same for a query with a limit.
     pub fn of_query(stored: &Stored, query: &QueryRequest, limit: f64) -> Result<Self, String> {
         let (set, rule) = rows::compile(stored, query, limit)?;
         Self::of_rule(stored, &set, &rule)
     }
 
+    /// What its caller gets.
     pub fn describe(&self, found: Findings) -> PreviewedRule {
         let rule = self.limits.rule();
         let if_across = |row: &Row| {

@@ -1,18 +1,18 @@
 //! One question to each of some sites, and the wait for their answers.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use safezone_protocol::SiteId;
-use safezone_protocol::lookup::{LANES, Route};
+use safezone_protocol::{Now, SiteId, SiteView};
+use safezone_protocol::lookup::{LANES, LOG_LANE, Route};
 use safezone_protocol::message::lookup::Opaque;
 use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
 use safezone_query::{Answer, Question};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
+use super::Host;
 use super::budget::Bucket;
-use crate::driver::Handle;
 use crate::links;
 
 const CHECK_EVERY: Duration = Duration::from_millis(10);
@@ -41,15 +41,15 @@ pub struct Pace {
 }
 
 /// The rounds of one query.
-pub struct Rounds<'a> {
-    driver: &'a Handle,
+pub struct Rounds<'a, H> {
+    pub(super) host: &'a H,
     pace: &'a Pace,
     lane: usize,
     /// That of the last round.
-    pub id: u64,
+    pub(super) id: u64,
     /// How many answers have come, and for how long they were waited for.
-    pub answers: u32,
-    pub waited: Duration,
+    pub(super) answers: u32,
+    pub(super) waited: Duration,
 }
 
 struct Awaited {
@@ -57,44 +57,58 @@ struct Awaited {
     heard: Instant,
 }
 
-impl<'a> Rounds<'a> {
-    pub fn new(driver: &'a Handle, pace: &'a Pace, lane: usize) -> Self {
-        Self { driver, pace, lane, id: 0, answers: 0, waited: Duration::ZERO }
+impl<'a, H: Host> Rounds<'a, H> {
+    /// The caller sees to it that no other query is in this `lane`.
+    pub fn new(host: &'a H, pace: &'a Pace, lane: usize) -> Self {
+        Self { host, pace, lane, id: 0, answers: 0, waited: Duration::ZERO }
+    }
+
+    /// Whether the sites may read their logs.
+    pub(super) fn may_read_logs(&self) -> bool {
+        self.lane == LOG_LANE
     }
 
     /// Waits until the next round may be sent.
-    pub async fn keep_pace(&self) {
-        sleep(self.pace.bucket.debt().saturating_sub(LINK_LEAD)).await;
+    pub(super) async fn keep_pace(&self) {
+        self.host.sleep(self.pace.bucket.debt(self.host.now()).saturating_sub(LINK_LEAD)).await;
+    }
+
+    /// The sites as the leader sees them, and the fleet's time.
+    pub(super) async fn look(&self) -> Result<(Vec<SiteView>, Now), Deposed> {
+        let seen = self.host.call(|machine, now| Some((machine.sites(now).ok()?, machine.now(now)))).await;
+        let (views, now) = seen.flatten().ok_or(Deposed)?;
+        // Ids follow the clock, so that a site can tell a late question of an earlier leader.
+        self.pace.last_round.fetch_max(now.unix_ms, Ordering::Relaxed);
+        Ok((views, now))
     }
 
     /// Asks, and gives for each site its answer, if any. That may be [`Answer::Working`]. None is expected before `due`, or
     /// waited for once the `patience` after that is over.
-    pub async fn ask(
+    pub(super) async fn ask(
         &mut self,
         questions: impl Iterator<Item = (SiteId, Route, Question)>,
         due: Instant,
         patience: Duration,
     ) -> Result<HashMap<SiteId, Answer>, Deposed> {
-        // Ids follow the clock, so that a site can tell a late question of an earlier leader.
-        self.pace.last_round.fetch_max(safezone_net::now().unix_ms, Ordering::Relaxed);
         self.id = self.pace.last_round.fetch_add(1, Ordering::Relaxed) * LANES as u64 + self.lane as u64;
         let mut to_send =
             Vec::from_iter(questions.map(|(site, route, it)| (site, route, Opaque(it.encode()))));
-        let (id, due) = (self.id, due.max(Instant::now()));
+        let (host, id, due) = (self.host, self.id, due.max(self.host.now()));
         let awaited = to_send
             .iter()
             .map(|(site, _, question)| (*site, Awaited { question: question.clone(), heard: due }));
-        let (mut awaited, mut answers) = (HashMap::<_, _>::from_iter(awaited), HashMap::new());
+        let (mut awaited, mut answers) = (BTreeMap::from_iter(awaited), HashMap::new());
         let (mut asked, mut last_heard, mut longest, before) = (due, due, 0, self.answers);
-        while !awaited.is_empty() && due.elapsed() < patience {
+        while !awaited.is_empty() && host.now() < due + patience {
             let sending = std::mem::take(&mut to_send);
-            let come = self.driver.call(move |machine, _| {
+            let come = host.call(move |machine, _| {
                 sending.into_iter().for_each(|(site, route, it)| machine.ask_for_rows(id, site, route, it));
                 machine.take_rows(id)
             });
-            for (site, Opaque(bytes)) in come.await.and_then(Result::ok).ok_or(Deposed)? {
+            let (come, now) = (come.await.and_then(Result::ok).ok_or(Deposed)?, host.now());
+            for (site, Opaque(bytes)) in come {
                 let Some(wait) = awaited.get_mut(&site) else { continue };
-                (wait.heard, last_heard) = (Instant::now(), Instant::now());
+                (wait.heard, last_heard) = (now, now);
                 let answer = Answer::decode(&bytes)
                     .unwrap_or_else(|| Answer::Refused("its answer cannot be read".into()));
                 if answer != Answer::Working {
@@ -103,19 +117,19 @@ impl<'a> Rounds<'a> {
                 (self.answers, longest) = (self.answers.saturating_add(1), bytes.len().max(longest));
                 answers.insert(site, answer);
             }
-            for (site, _) in awaited.extract_if(|_, wait| wait.heard.elapsed() > SILENCE) {
+            for (site, _) in awaited.extract_if(.., |_, wait| now > wait.heard + SILENCE) {
                 answers.remove(&site);
             }
-            if asked.elapsed() >= REPEAT_EVERY {
-                asked = Instant::now();
+            if now >= asked + REPEAT_EVERY {
+                asked = now;
                 to_send
                     .extend(awaited.iter().map(|(site, wait)| (*site, Route::Every, wait.question.clone())));
             } else if !awaited.is_empty() {
-                sleep(CHECK_EVERY).await;
+                host.sleep(CHECK_EVERY).await;
             }
         }
         self.waited += last_heard.saturating_duration_since(due);
-        self.pace.bucket.spend((2 * links::most_cost(longest)).max(ANSWER_COST * (self.answers - before)));
+        self.pace.bucket.spend(host.now(), (2 * links::most_cost(longest)).max(ANSWER_COST * (self.answers - before)));
         Ok(answers)
     }
 }

@@ -55,6 +55,7 @@ pub(super) fn compile(
     Ok((set, rule))
 }
 
+/// What a request asks. The error says what is wrong with it.
 pub fn subject(stored: &Stored, request: &QueryRequest) -> Result<Subject, String> {
     let (goal, (set, rule)) = (Goal::Top(top(request.top)?), compile(stored, request, 0.0)?);
     let wanted = Wanted {
@@ -72,6 +73,7 @@ pub fn subject(stored: &Stored, request: &QueryRequest) -> Result<Subject, Strin
     }
 }
 
+/// What its caller gets.
 pub fn answer(subject: &Subject, found: Findings) -> QueryAnswer {
     let (outcome, by) = (&found.outcome, subject.names());
     let has_values = !subject.lacks_its_past(Tick(found.covers.tick), &found.answered);

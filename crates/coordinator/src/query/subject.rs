@@ -37,6 +37,7 @@ impl Wanted<'_> {
     pub const BYTES: (usize, usize) = (4_000_000, 512 << 10);
 }
 
+/// A question that is ready to be put to the sites.
 pub struct Subject {
     pub(super) rule: Rule,
     /// Its ticks have yet to be chosen.
@@ -56,15 +57,15 @@ pub struct Subject {
 
 /// What came of asking the sites.
 pub struct Findings {
-    pub covers: Covers,
-    pub outcome: Outcome,
+    pub(crate) covers: Covers,
+    pub(crate) outcome: Outcome,
     /// The rule's condition, over the ticks that count.
-    pub condition: Condition,
-    pub answered: Vec<(SiteView, Summary)>,
+    pub(crate) condition: Condition,
+    pub(crate) answered: Vec<(SiteView, Summary)>,
 }
 
 impl Findings {
-    pub fn records(&self, sums: &[i128]) -> u64 {
+    pub(crate) fn records(&self, sums: &[i128]) -> u64 {
         u64::try_from(self.condition.count(sums)).unwrap_or(0)
     }
 
@@ -76,7 +77,7 @@ impl Findings {
 
 impl Subject {
     /// Some rows of a rule of `set`, which need not be running. The error says what is wrong with the question.
-    pub fn new(stored: &Stored, set: &RuleSet, rule: &Rule, wanted: Wanted<'_>) -> Result<Self, String> {
+    pub(crate) fn new(stored: &Stored, set: &RuleSet, rule: &Rule, wanted: Wanted<'_>) -> Result<Self, String> {
         let Wanted { group, by: names, goal, keeps_empty_rows, bytes } = wanted;
         let by = Vec::from_iter(names.iter().cloned().zip(set.split_by(names)?));
         let (key, labels) = (!group.is_empty()).then(|| group.split(rule)).unzip();
@@ -154,6 +155,17 @@ impl Subject {
         })
     }
 
+    /// The same question, with only so many bytes for each site to prove its rows.
+    pub fn within(self, bytes: usize) -> Self {
+        Self { bytes: (self.bytes.0, bytes), ..self }
+    }
+
+    /// Whether a running rule has its sums.
+    pub fn has_running_sums(&self) -> bool {
+        self.scope.running.is_some()
+    }
+
+    /// Whether any site counts for it.
     pub fn has_sites(&self) -> bool {
         !self.sites.is_empty()
     }

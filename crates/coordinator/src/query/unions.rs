@@ -6,13 +6,13 @@ use safezone_query::{Answer, Inquiry, Outcome, Question, Unions};
 use tokio::task::block_in_place;
 use tokio::time::Instant;
 
-use super::Subject;
+use super::{Host, Subject};
 use super::inquire::{Missing, ROUND_PATIENCE, why_missing};
 use super::rounds::{Deposed, Rounds};
 
 /// The outcome of an inquiry that is over, with the fleet's counts. The question with the id `first` began it.
 pub async fn count(
-    rounds: &mut Rounds<'_>,
+    rounds: &mut Rounds<'_, impl Host>,
     subject: &Subject,
     (sites, missing): (&[&SiteView], &mut Missing),
     (inquiry, first): (&mut Inquiry, u64),
@@ -23,7 +23,7 @@ pub async fn count(
     loop {
         rounds.keep_pace().await;
         let requests = unions.next_round();
-        if requests.is_empty() || Instant::now() >= last_round {
+        if requests.is_empty() || rounds.host.now() >= last_round {
             return Ok(block_in_place(|| unions.outcome(inquiry)));
         }
         let asked = Vec::from_iter(requests.iter().map(|(index, _)| *index));
@@ -31,7 +31,7 @@ pub async fn count(
             (sites[index].site, Route::Via(sites[index].via), Question::Hashes(first, request))
         };
         let questions = Vec::from_iter(requests.into_iter().map(question));
-        let mut answers = rounds.ask(questions.into_iter(), Instant::now(), ROUND_PATIENCE).await?;
+        let mut answers = rounds.ask(questions.into_iter(), rounds.host.now(), ROUND_PATIENCE).await?;
         block_in_place(|| {
             let before = missing.len();
             for index in asked {

@@ -93,6 +93,10 @@ pub struct Plan {
     /// Makes every site a pair.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_pairs: bool,
+    // Off by default, since its messages change the course of a run. `sim --queries` turns it on. See journal/query-faults.md.
+    /// Has a client ask about twice a second for a query or a preview.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_queries: bool,
 }
 
 impl Plan {
@@ -124,6 +128,7 @@ impl Plan {
             has_checkpoints: false,
             shippers: None,
             has_pairs: false,
+            has_queries: false,
         }
     }
 

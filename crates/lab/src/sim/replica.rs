@@ -22,6 +22,7 @@ use super::agenda::{Clock, Detail};
 use super::invariants;
 use super::lies::Lie;
 use super::plan::{Cue, Fault, id_of};
+use super::queries::Calls;
 use super::store::{Append, RETRY_MS};
 use super::work::Intake;
 use super::world::{Event, Input, Outside};
@@ -65,6 +66,7 @@ pub struct Process {
     pub view: Option<Arc<View>>,
     pub stream_grace: StreamGrace,
     pub intake: Intake,
+    pub calls: Calls,
     /// The last of the store's elections that it has noticed, and when it did on the steady clock.
     election: (u64, u64),
     /// When it last looked whether the store has gone backward.
@@ -150,6 +152,7 @@ impl Replica {
             view,
             stream_grace,
             intake: Intake::default(),
+            calls: Calls::default(),
             encoded_ms: 0,
             election: (outside.store.elections, now.steady_ms),
             checked_store_ms: now.steady_ms,
@@ -370,6 +373,7 @@ impl Process {
         self.machine.set_queue_delay(self.intake.delay_ms(outside.agenda.now_ms));
         self.machine.handle_step(now);
         self.tell_members(outside, now);
+        self.calls.step(outside, &mut self.machine, now);
         let (coverage, fleet) = (self.machine.coverage(now), &self.copy.stored.fleet);
         outside.listener.note_step(id.0.into(), outside.agenda.now_ms, coverage, fleet);
         self.view = self.machine.view(now);

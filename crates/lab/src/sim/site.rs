@@ -30,6 +30,7 @@ use super::Lie;
 use super::agenda::{Clock, Detail};
 use super::backlogs::Backlog;
 use super::plan::Disk;
+use super::queries::Desk;
 use super::world::{Input, Outside};
 use crate::oracle::Ack;
 use crate::promises::{FaultKind, FaultSpan};
@@ -139,6 +140,7 @@ struct Process {
     timeout_ms: Option<u64>,
     is_filling: bool,
     next_checkpoint: Option<Window>,
+    desk: Desk,
 }
 
 impl SiteHost {
@@ -296,6 +298,7 @@ impl SiteHost {
             timeout_ms: None,
             is_filling: false,
             next_checkpoint: None,
+            desk: Desk::default(),
         });
         outside.wake(self.node, 0..=0, Input::Site(SiteTimer::Seal));
     }
@@ -485,8 +488,10 @@ impl SiteHost {
             SiteTimer::AskTime | SiteTimer::Dial(_) | SiteTimer::Member => {}
         }
         while let Some(mut sealed) =
-            process.sequencer.poll_sealed(now, |rule, tick| process.machine.wants_groups(rule, tick))
+            process.sequencer.poll_sealed(now, |rule, tick| process.machine.wants_groups(rule, tick) || process.desk.wants_groups(rule, tick))
         {
+            process.desk.offer(&sealed);
+            sealed.groups.retain(|(rule, _)| process.machine.wants_groups(&sealed.rules.rules()[*rule], sealed.tick));
             process.sources.iter_mut().for_each(|sources| sources.mark(now, &mut sealed, &mut self.log));
             self.log.seal(&sealed, self.node, outside);
             if outside.plan.has_checkpoints && sealed.tick.0.is_multiple_of(CHECKPOINT_TICKS) {
@@ -504,12 +509,14 @@ impl SiteHost {
         else {
             return;
         };
-        let (machine, sources) = self.process.as_mut().map(|it| (&mut it.machine, &mut it.sources)).unzip();
+        let (machine, rest) = self.process.as_mut().map(|it| (&mut it.machine, (&mut it.sources, &mut it.desk))).unzip();
+        let (sources, desk) = rest.unzip();
         let id = CoordinatorId(from as u8);
         match (segment, machine) {
             (Segment::Data(bytes), machine) => {
                 let message = link.read(&bytes);
                 outside.agenda.tell(Detail::Messages, self.node, format_args!("from {from}: {message:?}"));
+                desk.into_iter().for_each(|desk| desk.take(&mut outside.agenda, socket, &message));
                 let listed = sources.and_then(|it| it.as_mut()?.answer(now, &message, &self.log));
                 for answer in self.time.handle_message(clocks, id, &message).into_iter().chain(listed) {
                     link.send(&mut outside.network, &mut outside.agenda, &answer);
@@ -594,6 +601,12 @@ impl SiteHost {
                     process.sequencer.window().note_loss(tick);
                 }
             }
+        }
+        let batches = self.log.entries.iter().map(|it| (Stamp::new(it.tick, it.dated), &*it.batch));
+        process.desk.work(&mut outside.agenda, &self.log.rules, batches);
+        for (socket, answer) in process.desk.outbox.drain(..) {
+            let link = self.links.values_mut().find(|(link, _)| link.socket == socket);
+            link.into_iter().for_each(|(link, _)| link.send(&mut outside.network, &mut outside.agenda, &answer));
         }
         if let Some(due_ms) =
             process.machine.poll_timeout().filter(|ms| process.timeout_ms.is_none_or(|set| *ms < set))
@@ -747,9 +760,8 @@ impl Entry {
         if self.is_acknowledged.replace(true) {
             return;
         }
-        outside
-            .record
-            .ledger
-            .add(Ack { site, log, position: self.position, tick: self.tick, dated: self.dated }, &self.batch);
+        let ack = Ack { site, log, position: self.position, tick: self.tick, dated: self.dated };
+        outside.record.ledger.add(ack, &self.batch);
+        outside.queries.iter_mut().for_each(|client| client.note_ack(ack, &self.batch));
     }
 }

@@ -20,7 +20,7 @@ use super::plan::{Configs, Episode, Fault, Plan};
 use super::policies::Policy;
 use super::reach::Deliveries;
 use super::replica::{Replica, ReplicaTimer};
-use super::rows;
+use super::{queries, rows};
 use super::site::{Pair, Parcel, SiteHost, SiteTimer};
 use super::sometimes::Reached;
 use super::store::{Append, Store};
@@ -50,6 +50,7 @@ pub enum Event {
     Feed(usize),
     Client(usize),
     Operator,
+    Query,
     /// An episode's time has come, or it has waited long enough for its cue, or it is over.
     Due(usize),
     CueMissed(usize),
@@ -78,6 +79,7 @@ pub struct Outside<'a> {
     /// Every batch that shippers had for the sites, if the run is to be scored.
     pub offered: Option<Ledger>,
     pub listener: Listener,
+    pub queries: Option<queries::Client>,
     pub reached: Reached,
     /// By site.
     pub deliveries: Vec<Deliveries>,
@@ -197,6 +199,7 @@ impl<'a> World<'a> {
             (Network::new(plan.paths()), hosts.clone().map(|host| host % sites).collect());
         let mut outside = Outside {
             plan,
+            queries: plan.has_queries.then(|| queries::Client::new(&configs)),
             configs,
             agenda,
             network,
@@ -281,6 +284,9 @@ impl<'a> World<'a> {
             .into_iter()
             .for_each(|index| agenda.at(start_ms + plan.episodes[index].at_ms, Event::Due(index)));
         agenda.at(start_ms, Event::Review);
+        if plan.has_queries {
+            agenda.at(start_ms, Event::Query);
+        }
 
         while self.outside.record.until_ms == 0 {
             let event = self.outside.agenda.advance();
@@ -313,6 +319,7 @@ impl<'a> World<'a> {
             Event::Append(append) => self.outside.append(append),
             Event::Feed(site) => self.feed(site),
             Event::Client(client) => self.handle_client(client),
+            Event::Query => self.ask_a_query(),
             Event::Operator => self.handle_operator(),
             Event::Due(index) => self.handle_due(index),
             Event::CueMissed(index) => {

@@ -22,6 +22,7 @@ pub use misread::{FILE as MISREAD_FILE, Misread};
 use safezone_protocol::Tick;
 use safezone_rules::RuleSet;
 pub use segment::{Place, Segment};
+pub use translate::Translation;
 
 use crate::lock;
 use crate::mirror::Mirror;

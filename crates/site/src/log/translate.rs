@@ -30,6 +30,7 @@ enum Conversion {
 }
 
 impl Translation {
+    /// From the fields of `old` to those of `new`.
     pub fn new(old: &RuleSet, new: &RuleSet) -> Self {
         let source = |field: &Field| {
             let named = old.fields().iter().enumerate().filter(|(_, old)| old.name == field.name);

@@ -1,15 +1,13 @@
 //! Splits a window into a table, from the log.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::ensure;
 use safezone_protocol::{Caveat, Tick};
-use safezone_query::{Plan, RowList, Table, flaw_in_words};
-use safezone_rules::sums::{Split, SplitRows};
-use safezone_rules::{Batch, KeyRef, Rule, RuleSet};
+use safezone_query::{Plan, Splitter, Table, flaw_in_words};
+use safezone_rules::Batch;
 
 use crate::lock;
 use crate::log::reread::{self, Visitor};
@@ -59,24 +57,12 @@ pub fn scan(
     ensure!(is_sealed, "its disk or its clock is behind");
     let catalog = lock(&shared.catalog).clone();
     let job = Job {
-        split: &plan.split,
-        rules: &plan.rules,
-        rule: plan.rule(),
-        ticks: ticks.clone(),
+        plan,
         segments: catalog.segments_of(&ticks).collect(),
         taken: AtomicUsize::new(0),
         table_bytes: AtomicUsize::new(0),
     };
-    let (mut table, mut gaps) = job.run(is_wanted)?;
-    if !plan.rule().is_keyed() && plan.scope.split.is_empty() {
-        // A rule with no keys has its one window even while that has no records.
-        let mut empty = RowList::new(plan.condition.dims());
-        empty.row(KeyRef::new(&[]));
-        table.add(&empty);
-    }
-    if plan.rule().is_distinct() {
-        table.count_values();
-    }
+    let (table, mut gaps) = job.run(is_wanted)?;
     catalog.removed.into_iter().for_each(|removed| gaps.note(Caveat::ShortLog, removed.tick));
     if catalog.has_hole_in(&ticks) {
         gaps.note(Caveat::LostInput, tick);
@@ -86,10 +72,7 @@ pub fn scan(
 
 /// What the threads of one scan share.
 struct Job<'a> {
-    rules: &'a Arc<RuleSet>,
-    rule: &'a Rule,
-    split: &'a Split,
-    ticks: std::ops::Range<Tick>,
+    plan: &'a Plan,
     segments: Vec<&'a Segment>,
     taken: AtomicUsize,
     table_bytes: AtomicUsize,
@@ -119,51 +102,35 @@ impl Job<'_> {
         let has_room = || self.table_bytes.load(Ordering::Relaxed) <= MAX_TABLE_BYTES;
         let next = || self.segments.get(self.taken.fetch_add(1, Ordering::Relaxed)).copied();
         let segments = std::iter::from_fn(next).take_while(|_| has_room() && is_wanted());
-        let table = Table::new(self.rule.condition.dims(), rand::random());
-        let mut adder = Adder {
-            job: self,
-            table,
-            rows: RowList::new(self.rule.condition.dims()),
-            bytes: 0,
-            is_in_window: Vec::new(),
-        };
-        let is_read = |field| self.split.reads(field);
-        let gaps = reread::visit(segments, self.rules, is_read, self.ticks.clone(), &mut adder)?;
+        let mut adder = Adder { job: self, splitter: Splitter::new(self.plan, rand::random()), bytes: 0 };
+        let is_read = |field| self.plan.split.reads(field);
+        let gaps = reread::visit(segments, &self.plan.rules, is_read, self.plan.ticks(), &mut adder)?;
         ensure!(
             has_room(),
             "its records have too many different values; split by fewer fields, or count fewer records"
         );
         ensure!(is_wanted(), "it could not read its log in time");
-        Ok((adder.table, gaps))
+        Ok((adder.splitter.table, gaps))
     }
 }
 
 struct Adder<'a> {
     job: &'a Job<'a>,
-    table: Table,
-    /// Those of one batch.
-    rows: RowList,
+    splitter: Splitter<'a>,
     /// The table's part of the job's bytes.
     bytes: usize,
-    is_in_window: Vec<bool>,
 }
 
 impl Visitor for Adder<'_> {
     fn needs(&self, field: usize) -> bool {
-        self.job.split.reads(field)
+        self.job.plan.split.reads(field)
     }
 
     fn batch(&mut self, _: u64, stamp: Stamp, batch: &Batch) {
-        let Job { rule, ticks, split, table_bytes, .. } = self.job;
-        self.is_in_window.clear();
-        self.is_in_window.extend(
-            rule.windows.iter().map(|it| stamp.dated >= ticks.start && stamp.counts_in(*it, ticks.end - 1)),
-        );
-        if self.is_in_window.contains(&true) && table_bytes.load(Ordering::Relaxed) <= MAX_TABLE_BYTES {
-            self.rows.clear();
-            split.add(batch, &self.is_in_window, &mut self.rows);
-            self.table.add(&self.rows);
-            let before = std::mem::replace(&mut self.bytes, self.table.bytes());
+        let table_bytes = &self.job.table_bytes;
+        if table_bytes.load(Ordering::Relaxed) <= MAX_TABLE_BYTES {
+            self.splitter.add(stamp.dated, batch);
+            let before = std::mem::replace(&mut self.bytes, self.splitter.table.bytes());
             if self.bytes > before {
                 table_bytes.fetch_add(self.bytes - before, Ordering::Relaxed);
             }

@@ -1,12 +1,10 @@
 //! One lane's thread. It keeps a query's rows from one round to the next.
 
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, ensure};
-use safezone_protocol::SealedTick;
-use safezone_protocol::lookup::{LOG_LANE, lane_of};
-use safezone_query::{Answer, Plan, Question, Rows, Summary, UNREADABLE, Witness};
+use safezone_protocol::{SealedTick, Tick};
+use safezone_query::{Plan, Records, Respondent, Table};
 
 use super::{Job, Lane, Task, scan};
 use crate::lock;
@@ -26,13 +24,13 @@ pub fn run(lane: &Lane) {
     if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10) {
         tracing::debug!(%error, "cannot lower the priority of a query");
     }
-    let mut held = None;
-    while let Some((id, task)) = next_task(lane) {
+    let mut respondent = Respondent::default();
+    while let Some((id, Task { question, sealed })) = next_task(lane) {
         let began = Instant::now();
         let is_wanted =
             || began.elapsed() < MOST_WORK && lock(&lane.job).as_ref().is_some_and(|it| it.id == id);
-        let answer = answer(&lane.shared, id, task, &mut held, &is_wanted);
-        let answer = answer.unwrap_or_else(|error| Answer::Refused(format!("{error:#}")));
+        let records = OnDisk { shared: &lane.shared, sealed, is_wanted };
+        let answer = respondent.answer(id, question, &records, rand::random());
         if let Some(job) = lock(&lane.job).as_mut().filter(|job| job.id == id) {
             job.finish(answer);
         }
@@ -49,52 +47,31 @@ fn next_task(lane: &Lane) -> Option<(u64, Task)> {
     job.as_mut().and_then(|job| Some((job.id, job.task.take()?)))
 }
 
-/// `held` has the rows of the last query, and the id of the question that began it.
-fn answer(
-    shared: &Shared,
-    id: u64,
-    Task { question, sealed }: Task,
-    held: &mut Option<(u64, Witness)>,
-    is_wanted: &(impl Fn() -> bool + Sync),
-) -> anyhow::Result<Answer> {
-    match question {
-        Question::Reach => Ok(Answer::Reach(scan::reach(&lock(&shared.catalog)).0)),
-        Question::Begin(scope, request) => {
-            *held = None;
-            let plan = Plan::new(*scope).map_err(Error::msg)?;
-            let (rows, flaw, is_from_log): (Box<dyn Rows>, _, _) = match running_rows(&plan, &sealed)? {
-                Some((rows, flaw)) => (rows, flaw, false),
-                None if lane_of(id) != LOG_LANE => return Ok(Answer::NeedsLog),
-                None => scan::scan(shared, &plan, is_wanted)
-                    .map(|(rows, flaw)| (Box::new(rows) as _, flaw, true))?,
-            };
-            let (witness, summary) = Witness::new(rows, plan.condition, plan.scope.keeps_empty_rows);
-            let reply = held.insert((id, witness)).1.answer(&request).context(UNREADABLE)?;
-            let catalog = lock(&shared.catalog);
-            let first = catalog.segments.front().map_or(plan.scope.tick, |segment| segment.first.tick.0);
-            let first_tick = if catalog.removed.is_some() { 0 } else { first };
-            Ok(Answer::Begun(Summary { is_from_log, first_tick, flaw, ..summary }, reply))
-        }
-        Question::More(first, request) => {
-            let (_, witness) =
-                held.as_mut().filter(|it| it.0 == first).context("it has restarted meanwhile")?;
-            witness.answer(&request).map(Answer::More).context(UNREADABLE)
-        }
-        Question::Hashes(first, request) => {
-            let (_, witness) =
-                held.as_ref().filter(|it| it.0 == first).context("it has restarted meanwhile")?;
-            witness.hashes(&request).map(Answer::Hashes).context("it was asked for its hashes too late")
-        }
-    }
+/// The site's records, for one question.
+struct OnDisk<'a, F> {
+    shared: &'a Shared,
+    sealed: Receiver<SealedTick>,
+    is_wanted: F,
 }
 
-type Found = Option<(Box<dyn Rows>, Option<String>)>;
+impl<F: Fn() -> bool + Sync> Records for OnDisk<'_, F> {
+    fn reach(&self) -> Tick {
+        scan::reach(&lock(&self.shared.catalog))
+    }
 
-fn running_rows(plan: &Plan, sealed: &Receiver<SealedTick>) -> anyhow::Result<Found> {
-    let sealed = sealed.recv_timeout(MOST_WAIT);
-    ensure!(
-        !matches!(sealed, Err(std::sync::mpsc::RecvTimeoutError::Timeout)),
-        "its disk or its clock is behind"
-    );
-    Ok(sealed.ok().and_then(|sealed| plan.running_rows(&sealed, rand::random())))
+    fn sealed(&self) -> Result<Option<SealedTick>, String> {
+        match self.sealed.recv_timeout(MOST_WAIT) {
+            Err(RecvTimeoutError::Timeout) => Err("its disk or its clock is behind".into()),
+            outcome => Ok(outcome.ok()),
+        }
+    }
+
+    fn scan(&self, plan: &Plan) -> Result<(Table, Option<String>), String> {
+        scan::scan(self.shared, plan, &self.is_wanted).map_err(|error| format!("{error:#}"))
+    }
+
+    fn first_tick(&self) -> Option<Tick> {
+        let catalog = lock(&self.shared.catalog);
+        catalog.removed.map(|_| Tick(0)).or(catalog.segments.front().map(|segment| segment.first.tick))
+    }
 }

@@ -146,6 +146,10 @@ struct Generator {
     /// Give every seed customers, and rules that count their distinct clients
     #[arg(long, conflicts_with_all = ["still", "like"])]
     distinct: bool,
+    // Off by default, so that each seed stays the plan that it was. journal/query-faults.md has what it found.
+    /// Ask for queries and previews throughout every seed, and judge their answers
+    #[arg(long, conflicts_with = "like")]
+    queries: bool,
     // Off by default, since it says nothing of how often fresh seeds fail. Give it the plans that failed, after you have
     // mended them. journal/wrong-seeds.md has its rate of finds.
     /// Make each seed a variation of one of these saved plans, with its faults moved and up to three more
@@ -185,6 +189,7 @@ impl Generator {
             has_checkpoints: self.checkpoints,
             has_pairs: self.pairs,
             has_distinct: self.distinct,
+            has_queries: self.queries,
             without: self.without.clone(),
         }
     }

@@ -97,6 +97,8 @@ pub struct Generator {
     pub has_pairs: bool,
     /// Whether every seed has customers, and rules that count their distinct clients.
     pub has_distinct: bool,
+    /// See [`Plan::has_queries`].
+    pub has_queries: bool,
     /// What is never drawn.
     pub without: Vec<Feature>,
 }
@@ -128,6 +130,7 @@ impl Generator {
             ("checkpoints", self.has_checkpoints),
             ("pairs", self.has_pairs),
             ("distinct", self.has_distinct),
+            ("queries", self.has_queries),
         ];
         kinds.into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
     }
@@ -137,6 +140,7 @@ impl Generator {
         let shippers = if seed.is_multiple_of(2) { Shippers::Nameless } else { Shippers::Named };
         let plan =
             Plan { shippers: self.has_sources.then_some(shippers), ..self.draw_with_default_patience(seed) };
+        let plan = Plan { has_queries: self.has_queries, ..plan };
         let plan = if self.has_pairs { pairs::add(plan) } else { plan };
         // Data that stand still show nothing once a site has run out.
         if self.is_still || self.without.contains(&Feature::UnseenFor) { plan } else { patience::add(plan) }
