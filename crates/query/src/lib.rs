@@ -7,6 +7,7 @@
 
 mod inquiry;
 mod message;
+mod parts;
 mod plan;
 mod ranking;
 pub mod rates;
@@ -24,9 +25,10 @@ mod witness;
 
 pub use inquiry::{Inquiry, Outcome, Row};
 pub use message::{Answer, MAX_MESSAGE_BYTES, Question, Reply, Request, Scope, Summary, UNREADABLE};
+pub use parts::Parts;
 pub use plan::Plan;
 pub use ranking::Goal;
-pub use respondent::{Records, Respondent};
+pub use respondent::{Records, Respondent, Scanned};
 pub use running::flaw_in_words;
 pub use splitter::Splitter;
 pub use table::{RowList, Table};

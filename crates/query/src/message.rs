@@ -1,5 +1,7 @@
 //! What the leader asks a site, and what it answers. The links carry these as bytes, and no status rests on them.
 
+use std::time::Duration;
+
 use safezone_rules::distinct::Secret;
 use safezone_rules::{GroupKey, Pins, Query};
 use safezone_zones::Limit;
@@ -12,7 +14,7 @@ use crate::{HashReply, HashRequest};
 pub const MAX_MESSAGE_BYTES: usize = 32 << 10;
 
 /// Stands before each question. A site that knows another format answers [`UNREADABLE`]. Release 0.2.0 takes 0 and 1 for its own.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// The refusal of a site that runs another release. Every release has these words.
 pub const UNREADABLE: &str = "it cannot read the question";
@@ -114,6 +116,8 @@ pub struct Summary {
     pub first_tick: u64,
     /// What they lack.
     pub flaw: Option<String>,
+    /// For how long it read its log.
+    pub work: Duration,
 }
 
 /// What a [`Request`] asked for.
@@ -144,25 +148,27 @@ impl Scope {
 }
 
 impl Question {
-    /// Its bytes.
-    pub fn encode(&self) -> Vec<u8> {
+    /// Its bytes, for the process with this incarnation.
+    ///
+    /// No other process answers. One that the leader does not believe may have an empty disk, or another machine's.
+    pub fn encode(&self, incarnation: u64) -> Vec<u8> {
         let bytes = match self {
             Self::Begin(scope, _) if scope.query.secret != Secret::default() => {
-                postcard::to_stdvec(&(FORMAT, self, scope.query.secret))
+                postcard::to_stdvec(&(FORMAT, incarnation, self, scope.query.secret))
             }
-            _ => postcard::to_stdvec(&(FORMAT, self)),
+            _ => postcard::to_stdvec(&(FORMAT, incarnation, self)),
         };
         bytes.expect("a vector takes any message")
     }
 
-    /// The question that has these bytes, if any has.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    /// The incarnation and the question that have these bytes, if any have.
+    pub fn decode(bytes: &[u8]) -> Option<(u64, Self)> {
         let bytes = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= MAX_MESSAGE_BYTES)?;
-        let (mut question, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let ((incarnation, mut question), rest) = postcard::take_from_bytes(bytes).ok()?;
         if let Self::Begin(scope, _) = &mut question {
             scope.query.secret = postcard::from_bytes(rest).unwrap_or_default();
         }
-        Some(question)
+        Some((incarnation, question))
     }
 }
 

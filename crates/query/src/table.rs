@@ -6,12 +6,11 @@ use hashbrown::HashTable;
 use safezone_rules::distinct::{self, Bound, COUNT_SUM, Smallest};
 use safezone_rules::sums::SplitRows;
 use safezone_rules::{GroupKey, KeyRef};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Rows;
+use crate::parts::place_of;
 
-/// So many rows are looked up together, so that their cache misses overlap.
-const LOOKED_UP_AT_ONCE: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Rows in the order in which they came. A key may have several.
 #[derive(Debug)]
@@ -54,6 +53,15 @@ impl RowList {
         self.bounds.truncate(1);
         self.sums.clear();
         self.seen.clear();
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (KeyRef<'_>, &[i128])> {
+        let keys = self.bounds.windows(2).map(|ends| KeyRef::new(&self.keys[ends[0]..ends[1]]));
+        keys.zip(self.sums.chunks_exact(self.dims))
+    }
+
+    pub(crate) fn seen(&self) -> &[(usize, u64)] {
+        &self.seen
     }
 
     fn len(&self) -> usize {
@@ -99,22 +107,6 @@ impl Table {
         keys.len() + size_of_val(&sums[..]) + size_of_val(&bounds[..]) + 9 * self.index.capacity() + sets
     }
 
-    /// Adds the rows of another.
-    pub fn merge(&mut self, other: &Self) {
-        self.add(&other.rows);
-        for (theirs, set) in other.sets.0.iter().enumerate() {
-            let key = other.rows.key(theirs);
-            let row = self.row(key, self.hash(key));
-            set.iter().for_each(|hash| self.saw(row, hash));
-        }
-    }
-
-    /// A rule with no keys has its one window even while that has no records.
-    pub(crate) fn add_the_one_row(&mut self) {
-        let key = KeyRef::new(&[]);
-        self.row(key, self.hash(key));
-    }
-
     /// Gives each row the count of its values, once it has all of its records.
     pub fn count_values(&mut self) {
         self.sets.0.resize_with(self.rows.len(), Smallest::default);
@@ -123,7 +115,7 @@ impl Table {
         }
     }
 
-    fn saw(&mut self, row: usize, hash: u64) {
+    pub(crate) fn saw(&mut self, row: usize, hash: u64) {
         let (sets, bytes) = &mut self.sets;
         sets.resize_with(self.rows.len(), Smallest::default);
         *bytes -= sets[row].bytes();
@@ -134,33 +126,32 @@ impl Table {
     /// Adds some rows.
     pub fn add(&mut self, more: &RowList) {
         let mut ours = Vec::new();
-        for start in (0..more.len()).step_by(LOOKED_UP_AT_ONCE) {
-            let theirs = start..more.len().min(start + LOOKED_UP_AT_ONCE);
-            let mut hashes = [0; LOOKED_UP_AT_ONCE];
-            hashes.iter_mut().zip(theirs.clone()).for_each(|(hash, row)| *hash = self.hash(more.key(row)));
-            self.preload(&hashes[..theirs.len()]);
-            for (theirs, hash) in theirs.zip(hashes) {
-                let row = self.row(more.key(theirs), hash);
-                ours.extend((!more.seen.is_empty()).then_some(row));
-                let sums = self.rows.sums[row * more.dims..].iter_mut().zip(more.sums_of(theirs));
-                sums.for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
-            }
+        for (key, sums) in more.iter() {
+            let row = self.row(key, self.hash(key));
+            ours.extend((!more.seen.is_empty()).then_some(row));
+            self.sums_mut(row).iter_mut().zip(sums).for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
         }
         more.seen.iter().for_each(|(theirs, hash)| self.saw(ours[*theirs], *hash));
     }
 
-    /// Brings the rows that these hashes likely stand for into the cache. No load of one pass waits for another.
-    fn preload(&self, hashes: &[u32]) {
-        let (RowList { dims, keys, bounds, sums, .. }, mut rows) = (&self.rows, [0; LOOKED_UP_AT_ONCE]);
-        for (row, &hash) in rows.iter_mut().zip(hashes) {
-            *row =
-                self.index.find(widen(hash), |(_, known)| *known == hash).map_or(0, |(row, _)| *row as usize);
+    /// Reads its rows in order, which is many times faster than to miss the cache for each.
+    pub(crate) fn bring_into_cache(&self) {
+        fn touch<T: Copy>(list: &[T]) {
+            list.iter().step_by(CACHE_LINE_BYTES / size_of::<T>()).for_each(|item| _ = black_box(*item));
         }
-        black_box(rows.map(|row| bounds[row]).map(|start| keys.get(start).copied()));
-        black_box(rows.map(|row| sums.get(row * dims).copied()));
+        touch(&self.rows.keys);
+        touch(&self.rows.bounds);
+        touch(&self.rows.sums);
     }
 
-    fn row(&mut self, key: KeyRef, hash: u32) -> usize {
+    #[inline]
+    pub(crate) fn sums_mut(&mut self, row: usize) -> &mut [i128] {
+        &mut self.rows.sums[row * self.rows.dims..][..self.rows.dims]
+    }
+
+    /// The row of a key with this hash, which is made if it is new.
+    #[inline]
+    pub(crate) fn row(&mut self, key: KeyRef, hash: u32) -> usize {
         self.find(key, hash).unwrap_or_else(|| {
             let row = self.rows.row(key);
             let index = u32::try_from(row).expect("the caller bounds a table's memory");
@@ -169,11 +160,11 @@ impl Table {
         })
     }
 
-    #[expect(clippy::cast_possible_truncation, reason = "half of a hash is a hash")]
     fn hash(&self, key: KeyRef) -> u32 {
-        xxh3_64_with_seed(key.as_bytes(), self.seed) as u32
+        place_of(key, self.seed).1
     }
 
+    #[inline]
     fn find(&self, key: KeyRef, hash: u32) -> Option<usize> {
         let is_it = |&(row, known): &(u32, u32)| known == hash && self.rows.key(row as usize) == key;
         self.index.find(widen(hash), is_it).map(|(row, _)| *row as usize)

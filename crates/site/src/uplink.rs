@@ -89,11 +89,11 @@ pub async fn run(
             shared: Arc::clone(&shared),
             rules: Arc::clone(&boot.rules),
             seed: if boot.edition.is_none() { Seed::Unchecked } else { Seed::Checked },
+            queries: Queries::new(&shared, boot.incarnation),
             site: Site::new(boot).with_workers(WORKERS),
             mirror: mirror.clone(),
             outboxes: vec![None; links.len()],
             filler: None,
-            queries: Queries::new(&shared),
             edition,
         };
         let mut event = None;

@@ -54,7 +54,8 @@ pub fn check(record: &Record, ledger: &Ledger, calls: &[(Query, Reply)]) -> Verd
         let at = query.when_ms.end..query.when_ms.end;
         let describe = |why| format!("{} at tick {}: {why}", call.oracle.rule.name, reply.covers.tick);
         if let Some(site) = call.missing_without_cause() {
-            let why = format!("site-{site} is left out, though nothing was wrong: {:?}", reply.covers.problems);
+            let why =
+                format!("site-{site} is left out, though nothing was wrong: {:?}", reply.covers.problems);
             verdict.late(Promise::QueryAnswered, at.clone(), describe(why));
         }
         match call.judge() {
@@ -81,8 +82,10 @@ struct TrueRow {
 
 impl Call<'_> {
     fn has(&self, site: usize) -> bool {
-        let (Covers { missing_sites, excluded_sites, .. }, name) = (&self.reply.covers, format!("site-{site}"));
-        self.query.sites.contains_key(&site) && !missing_sites.iter().chain(excluded_sites).any(|it| *it == name)
+        let (Covers { missing_sites, excluded_sites, .. }, name) =
+            (&self.reply.covers, format!("site-{site}"));
+        self.query.sites.contains_key(&site)
+            && !missing_sites.iter().chain(excluded_sites).any(|it| *it == name)
     }
 
     fn answered(&self) -> impl Iterator<Item = usize> {
@@ -105,12 +108,24 @@ impl Call<'_> {
     fn judge(&self) -> Option<Result<(), String>> {
         let covers = &self.reply.covers;
         if covers.sites != self.answered().count() {
-            return Some(Err(format!("it counts {} sites, and leaves out {:?}", covers.sites, covers.missing_sites)));
+            return Some(Err(format!(
+                "it counts {} sites, and leaves out {:?}",
+                covers.sites, covers.missing_sites
+            )));
+        }
+        if covers.sites == 0 && !self.query.sites.is_empty() {
+            let is_empty = !self.reply.is_proved && self.reply.rows.iter().all(|row| row.value.is_none());
+            return Some(
+                is_empty.then_some(()).ok_or("no site has answered, and it has a value or a proof".into()),
+            );
         }
         let is_flawed = |site: usize| covers.problems.iter().any(|it| it.site == format!("site-{site}"));
         let is_ahead = |site: &usize| self.query.acknowledged.get(site).is_some_and(|it| it.0 > covers.tick);
         if let Some(site) = self.answered().filter(|site| !is_flawed(*site)).find(is_ahead) {
-            return Some(Err(format!("site-{site} had acknowledged tick {}", self.query.acknowledged[&site])));
+            return Some(Err(format!(
+                "site-{site} had acknowledged tick {}",
+                self.query.acknowledged[&site]
+            )));
         }
         let doubts = self.unnoticeable_losses();
         if self.answered().any(is_flawed) || doubts.len() > MAX_DOUBTS {
@@ -120,13 +135,18 @@ impl Call<'_> {
             let chosen = doubts.iter().enumerate().filter(|(nth, _)| choice >> nth & 1 == 1);
             self.compare(&self.true_rows(&Vec::from_iter(chosen.map(|(_, gap)| gap.clone()))))
         };
-        Some((1..1 << doubts.len()).fold(without(0), |so_far, choice| so_far.or_else(|why| without(choice).or(Err(why)))))
+        Some(
+            (1..1 << doubts.len())
+                .fold(without(0), |so_far, choice| so_far.or_else(|why| without(choice).or(Err(why)))),
+        )
     }
 
     /// The input that a site may lack, although no coordinator can tell.
     fn unnoticeable_losses(&self) -> Vec<Gap> {
         let gap = |fault: &FaultSpan| match &fault.kind {
-            FaultKind::InputLost { site, ticks, noticeable: false } => Some(Gap { site: *site, ticks: ticks.clone() }),
+            FaultKind::InputLost { site, ticks, noticeable: false } => {
+                Some(Gap { site: *site, ticks: ticks.clone() })
+            }
             _ => None,
         };
         let begun = self.record.faults.iter().filter(|fault| fault.from_ms <= self.query.when_ms.end);
@@ -140,18 +160,23 @@ impl Call<'_> {
         for labels in classes {
             let is_in = |site: &usize| self.has(*site) && self.query.sites[site] == *labels;
             let others = (0..self.record.sites).filter(|site| !is_in(site)).map(Gap::whole);
-            let swept = self.oracle.sweep(tick..=tick, &Vec::from_iter(others.chain(lost.to_vec())), |_, table| {
-                for key in self.oracle.own_keys() {
-                    let fields = rule.by_names.iter().cloned().zip(self.oracle.keys()[key].iter().cloned());
-                    let sums = table.sums(key);
-                    let row = TrueRow {
-                        records: Truth::size(&safezone_zones::Condition { min_records: 0, ..rule.condition.clone() }, sums),
-                        truth: Truth::at(&rule.condition, sums),
-                        is_empty: sums.iter().all(|sum| *sum == 0),
-                    };
-                    rows.insert(fields.chain(labels.clone()).collect(), row);
-                }
-            });
+            let swept =
+                self.oracle.sweep(tick..=tick, &Vec::from_iter(others.chain(lost.to_vec())), |_, table| {
+                    for key in self.oracle.own_keys() {
+                        let fields =
+                            rule.by_names.iter().cloned().zip(self.oracle.keys()[key].iter().cloned());
+                        let sums = table.sums(key);
+                        let row = TrueRow {
+                            records: Truth::size(
+                                &safezone_zones::Condition { min_records: 0, ..rule.condition.clone() },
+                                sums,
+                            ),
+                            truth: Truth::at(&rule.condition, sums),
+                            is_empty: sums.iter().all(|sum| *sum == 0),
+                        };
+                        rows.insert(fields.chain(labels.clone()).collect(), row);
+                    }
+                });
             swept.expect("the ledger has every site's sums");
         }
         rows
@@ -160,13 +185,20 @@ impl Call<'_> {
     fn compare(&self, truth: &BTreeMap<Values, TrueRow>) -> Result<(), String> {
         let Reply { rows, .. } = self.reply;
         for (nth, row) in rows.iter().enumerate() {
-            let TrueRow { records, truth, .. } = truth.get(&row.values).ok_or(format!("there is no row {row:?}"))?;
+            let TrueRow { records, truth, .. } =
+                truth.get(&row.values).ok_or(format!("there is no row {row:?}"))?;
             let has_value = match (truth.value, row.value) {
                 (Some(exact), Some(value)) => agree(exact, value),
                 (exact, value) => exact.is_none() && value.is_none(),
             };
-            if !has_value || *records != row.records.into() || rows[..nth].iter().any(|it| it.values == row.values) {
-                return Err(format!("{row:?} should be there once, with {records} records and {:?}", truth.value));
+            if !has_value
+                || *records != row.records.into()
+                || rows[..nth].iter().any(|it| it.values == row.values)
+            {
+                return Err(format!(
+                    "{row:?} should be there once, with {records} records and {:?}",
+                    truth.value
+                ));
             }
         }
         match self.query.top {
@@ -181,7 +213,8 @@ impl Call<'_> {
         if truth.keys().any(Values::is_empty) {
             return (rows.len() == 1).then_some(()).ok_or(format!("with no `by` it has {} rows", rows.len()));
         }
-        let mut best = Vec::from_iter(truth.values().filter(|it| !it.is_empty).filter_map(|it| it.truth.value));
+        let mut best =
+            Vec::from_iter(truth.values().filter(|it| !it.is_empty).filter_map(|it| it.truth.value));
         best.sort_by(|a, b| (sign * b).total_cmp(&(sign * a)));
         best.truncate(top);
         let values = Vec::from_iter(rows.iter().filter_map(|row| row.value));
@@ -190,7 +223,9 @@ impl Call<'_> {
             && values.is_sorted_by(|a, b| sign * a >= sign * b)
             && (!is_proved || (*proved_rows == best.len() && values.len() == best.len()))
             && best.iter().zip(&values).take(*proved_rows).all(|(exact, value)| agree(*exact, *value));
-        is_sound.then_some(()).ok_or(format!("{proved_rows} of {values:?} are proved, and the best are {best:?}"))
+        is_sound
+            .then_some(())
+            .ok_or(format!("{proved_rows} of {values:?} are proved, and the best are {best:?}"))
     }
 
     /// A key with no records counts only if a running rule remembers it, so it may be there or not.

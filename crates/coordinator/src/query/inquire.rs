@@ -61,7 +61,7 @@ pub async fn inquire(
     while !requests.is_empty() && host.now() < began + LAST_ROUND {
         let asked = Vec::from_iter(requests.iter().map(|(index, _)| *index));
         let question = |(index, request): (usize, _)| {
-            let SiteView { site, via, .. } = *sites[index];
+            let (site, via) = (sites[index], sites[index].via);
             match first_round {
                 // The first try may have come too late for the running sums, since the leader's own link is dead.
                 None if may_read_logs && scope.running.is_some() => {
@@ -73,7 +73,7 @@ pub async fn inquire(
         };
         let patience = if first_round.is_none() && may_read_logs { SCAN_PATIENCE } else { ROUND_PATIENCE };
         let questions = Vec::from_iter(requests.into_iter().map(question));
-        let mut answers = rounds.ask(questions.into_iter(), due, patience).await?;
+        let mut answers = rounds.ask(questions, due, patience).await?;
         first_round.get_or_insert(rounds.id);
         if !may_read_logs && answers.values().any(|answer| *answer == Answer::NeedsLog) {
             return Ok(None);
@@ -100,7 +100,7 @@ pub async fn inquire(
             rounds.keep_pace().await;
         }
     }
-    let outcome = match first_round.filter(|_| is_distinct) {
+    let mut outcome = match first_round.filter(|_| is_distinct) {
         Some(first) => {
             let last_round =
                 if scope.running.is_some() { due + LAST_ROUND_FOR_SETS } else { began + LAST_ROUND };
@@ -111,6 +111,10 @@ pub async fn inquire(
     let summary =
         |(index, view): (usize, &&SiteView)| Some(((*view).clone(), inquiry.summary(index)?.clone()));
     let answered = Vec::from_iter(sites.iter().enumerate().filter_map(summary));
+    if answered.is_empty() && subject.has_sites() {
+        // The sums of no site are 0, and that is nobody's count.
+        (outcome.has_total, outcome.is_proved) = (false, false);
+    }
     let covers = subject.covers(now, (since, tick), &answered, missing);
     Ok(Some(Findings { covers, outcome, condition, answered }))
 }
@@ -135,10 +139,9 @@ async fn since(
     if subject.rule.span_ticks() <= SURE_TICKS || subject.scope.running.is_some() {
         return Ok(None);
     }
-    let questions =
-        Vec::from_iter(sites.iter().map(|view| (view.site, Route::Via(view.via), Question::Reach)));
+    let questions = Vec::from_iter(sites.iter().map(|view| (*view, Route::Via(view.via), Question::Reach)));
     let (mut answers, mut latest) =
-        (rounds.ask(questions.into_iter(), rounds.host.now(), ROUND_PATIENCE).await?, Tick(0));
+        (rounds.ask(questions, rounds.host.now(), ROUND_PATIENCE).await?, Tick(0));
     for view in sites {
         match answers.remove(&view.site) {
             Some(Answer::Reach(first)) => latest = latest.max(Tick(first)),

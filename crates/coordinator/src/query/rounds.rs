@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use safezone_protocol::{Now, SiteId, SiteView};
 use safezone_protocol::lookup::{LANES, LOG_LANE, Route};
 use safezone_protocol::message::lookup::Opaque;
 use safezone_protocol::timing::{CUT_DEADLINE_MS, PATIENCE_MS};
+use safezone_protocol::{Now, SiteId, SiteView};
 use safezone_query::{Answer, Question};
 use tokio::time::Instant;
 
@@ -47,7 +47,7 @@ pub struct Rounds<'a, H> {
     lane: usize,
     /// That of the last round.
     pub(super) id: u64,
-    /// How many answers have come, and for how long they were waited for.
+    /// How many answers have come, and for how long they were waited for or the slowest site was at work.
     pub(super) answers: u32,
     pub(super) waited: Duration,
 }
@@ -86,13 +86,14 @@ impl<'a, H: Host> Rounds<'a, H> {
     /// waited for once the `patience` after that is over.
     pub(super) async fn ask(
         &mut self,
-        questions: impl Iterator<Item = (SiteId, Route, Question)>,
+        questions: Vec<(&SiteView, Route, Question)>,
         due: Instant,
         patience: Duration,
     ) -> Result<HashMap<SiteId, Answer>, Deposed> {
         self.id = self.pace.last_round.fetch_add(1, Ordering::Relaxed) * LANES as u64 + self.lane as u64;
-        let mut to_send =
-            Vec::from_iter(questions.map(|(site, route, it)| (site, route, Opaque(it.encode()))));
+        let mut to_send = Vec::from_iter(
+            questions.into_iter().map(|(to, route, it)| (to.site, route, Opaque(it.encode(to.incarnation)))),
+        );
         let (host, id, due) = (self.host, self.id, due.max(self.host.now()));
         let awaited = to_send
             .iter()
@@ -128,8 +129,14 @@ impl<'a, H: Host> Rounds<'a, H> {
                 host.sleep(CHECK_EVERY).await;
             }
         }
-        self.waited += last_heard.saturating_duration_since(due);
-        self.pace.bucket.spend(host.now(), (2 * links::most_cost(longest)).max(ANSWER_COST * (self.answers - before)));
+        // A site begins its scan before the answer is due.
+        let work = answers
+            .values()
+            .filter_map(|it| if let Answer::Begun(summary, _) = it { Some(summary.work) } else { None });
+        self.waited += work.fold(last_heard.saturating_duration_since(due), Duration::max).min(patience);
+        self.pace
+            .bucket
+            .spend(host.now(), (2 * links::most_cost(longest)).max(ANSWER_COST * (self.answers - before)));
         Ok(answers)
     }
 }

@@ -77,7 +77,12 @@ impl Findings {
 
 impl Subject {
     /// Some rows of a rule of `set`, which need not be running. The error says what is wrong with the question.
-    pub(crate) fn new(stored: &Stored, set: &RuleSet, rule: &Rule, wanted: Wanted<'_>) -> Result<Self, String> {
+    pub(crate) fn new(
+        stored: &Stored,
+        set: &RuleSet,
+        rule: &Rule,
+        wanted: Wanted<'_>,
+    ) -> Result<Self, String> {
         let Wanted { group, by: names, goal, keeps_empty_rows, bytes } = wanted;
         let by = Vec::from_iter(names.iter().cloned().zip(set.split_by(names)?));
         let (key, labels) = (!group.is_empty()).then(|| group.split(rule)).unzip();

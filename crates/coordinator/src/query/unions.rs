@@ -6,9 +6,9 @@ use safezone_query::{Answer, Inquiry, Outcome, Question, Unions};
 use tokio::task::block_in_place;
 use tokio::time::Instant;
 
-use super::{Host, Subject};
 use super::inquire::{Missing, ROUND_PATIENCE, why_missing};
 use super::rounds::{Deposed, Rounds};
+use super::{Host, Subject};
 
 /// The outcome of an inquiry that is over, with the fleet's counts. The question with the id `first` began it.
 pub async fn count(
@@ -28,10 +28,10 @@ pub async fn count(
         }
         let asked = Vec::from_iter(requests.iter().map(|(index, _)| *index));
         let question = |(index, request): (usize, _)| {
-            (sites[index].site, Route::Via(sites[index].via), Question::Hashes(first, request))
+            (sites[index], Route::Via(sites[index].via), Question::Hashes(first, request))
         };
         let questions = Vec::from_iter(requests.into_iter().map(question));
-        let mut answers = rounds.ask(questions.into_iter(), rounds.host.now(), ROUND_PATIENCE).await?;
+        let mut answers = rounds.ask(questions, rounds.host.now(), ROUND_PATIENCE).await?;
         block_in_place(|| {
             let before = missing.len();
             for index in asked {

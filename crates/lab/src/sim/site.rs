@@ -298,7 +298,7 @@ impl SiteHost {
             timeout_ms: None,
             is_filling: false,
             next_checkpoint: None,
-            desk: Desk::default(),
+            desk: Desk::new(incarnation),
         });
         outside.wake(self.node, 0..=0, Input::Site(SiteTimer::Seal));
     }
@@ -487,11 +487,13 @@ impl SiteHost {
             SiteTimer::Fill => process.fill(&self.log, outside.plan.has_checkpoints),
             SiteTimer::AskTime | SiteTimer::Dial(_) | SiteTimer::Member => {}
         }
-        while let Some(mut sealed) =
-            process.sequencer.poll_sealed(now, |rule, tick| process.machine.wants_groups(rule, tick) || process.desk.wants_groups(rule, tick))
-        {
+        while let Some(mut sealed) = process.sequencer.poll_sealed(now, |rule, tick| {
+            process.machine.wants_groups(rule, tick) || process.desk.wants_groups(rule, tick)
+        }) {
             process.desk.offer(&sealed);
-            sealed.groups.retain(|(rule, _)| process.machine.wants_groups(&sealed.rules.rules()[*rule], sealed.tick));
+            sealed
+                .groups
+                .retain(|(rule, _)| process.machine.wants_groups(&sealed.rules.rules()[*rule], sealed.tick));
             process.sources.iter_mut().for_each(|sources| sources.mark(now, &mut sealed, &mut self.log));
             self.log.seal(&sealed, self.node, outside);
             if outside.plan.has_checkpoints && sealed.tick.0.is_multiple_of(CHECKPOINT_TICKS) {
@@ -509,7 +511,8 @@ impl SiteHost {
         else {
             return;
         };
-        let (machine, rest) = self.process.as_mut().map(|it| (&mut it.machine, (&mut it.sources, &mut it.desk))).unzip();
+        let (machine, rest) =
+            self.process.as_mut().map(|it| (&mut it.machine, (&mut it.sources, &mut it.desk))).unzip();
         let (sources, desk) = rest.unzip();
         let id = CoordinatorId(from as u8);
         match (segment, machine) {
@@ -606,7 +609,8 @@ impl SiteHost {
         process.desk.work(&mut outside.agenda, &self.log.rules, batches);
         for (socket, answer) in process.desk.outbox.drain(..) {
             let link = self.links.values_mut().find(|(link, _)| link.socket == socket);
-            link.into_iter().for_each(|(link, _)| link.send(&mut outside.network, &mut outside.agenda, &answer));
+            link.into_iter()
+                .for_each(|(link, _)| link.send(&mut outside.network, &mut outside.agenda, &answer));
         }
         if let Some(due_ms) =
             process.machine.poll_timeout().filter(|ms| process.timeout_ms.is_none_or(|set| *ms < set))

@@ -209,6 +209,9 @@ pub struct SiteView {
     pub lag_ms: Option<i64>,
     /// The standby that relays for it, if the leader cannot reach it.
     pub via: Option<CoordinatorId>,
+    /// That of the process which speaks for it, or 0. Only the leader itself knows it.
+    #[serde(skip)]
+    pub incarnation: u64,
     /// Its log.
     pub log: Option<LogId>,
     /// Its last known position in that log.
@@ -238,6 +241,7 @@ impl SiteView {
             silent_ms: None,
             lag_ms: None,
             via: None,
+            incarnation: 0,
             log: None,
             position: 0,
             records: 0,

@@ -14,19 +14,13 @@ fn hash(value: u32) -> u64 {
 }
 
 fn witness(condition: &Condition, records: &[(u32, u32)]) -> (Witness, Summary) {
-    let table_of = |records: &[(u32, u32)]| {
-        let (mut table, mut rows) = (Table::new(2, 7), RowList::new(2));
-        for (key, value) in records {
-            let row = rows.row(KeyRef::new(key.to_string().as_bytes()));
-            rows.sums()[2 * row..].fill(1);
-            rows.saw(row, hash(*value));
-        }
-        table.add(&rows);
-        table
-    };
-    let (mut table, more) =
-        (table_of(&records[..records.len() / 2]), table_of(&records[records.len() / 2..]));
-    table.merge(&more);
+    let (mut table, mut rows) = (Table::new(2, 7), RowList::new(2));
+    for (key, value) in records {
+        let row = rows.row(KeyRef::new(key.to_string().as_bytes()));
+        rows.sums()[2 * row..].fill(1);
+        rows.saw(row, hash(*value));
+    }
+    table.add(&rows);
     table.count_values();
     Witness::new(Box::new(table), condition.clone(), false)
 }

@@ -40,7 +40,8 @@ fn witness(condition: &Condition, records: &Records) -> (Witness, Summary) {
 
 /// An answer, by way of the bytes of both messages.
 fn ask(witness: &mut Witness, request: Request) -> Reply {
-    let Some(Question::More(_, request)) = Question::decode(&Question::More(0, request).encode()) else {
+    let Some((_, Question::More(_, request))) = Question::decode(&Question::More(0, request).encode(0))
+    else {
         panic!()
     };
     let Some(Answer::More(reply)) = Answer::decode(&Answer::More(witness.answer(&request).unwrap()).encode())
@@ -310,7 +311,7 @@ fn a_site_whose_answer_is_for_other_sums_is_given_up() {
 /// Its questions are an enum whose variants are 0 and 1.
 #[test]
 fn a_site_of_the_last_release_takes_no_question_for_one_of_its_own_and_its_refusal_is_understood() {
-    assert!(Question::Reach.encode()[0] > 1);
+    assert!(Question::Reach.encode(0)[0] > 1);
     let refusal = [&[1, 27][..], b"it cannot read the question"].concat();
     assert_eq!(Answer::decode(&refusal), Some(Answer::Refused(UNREADABLE.into())));
 }

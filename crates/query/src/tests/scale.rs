@@ -105,7 +105,7 @@ fn inquire(goal: Goal, condition: &Condition, budget: usize) -> (Outcome, usize,
             (inquiry.next_round(), 0, [0; SITES], Duration::ZERO);
         while !requests.is_empty() {
             for (site, request) in &requests {
-                bytes[*site] += Question::More(u64::MAX >> 20, request.clone()).encode().len();
+                bytes[*site] += Question::More(u64::MAX >> 20, request.clone()).encode(u64::MAX).len();
                 threads[site % THREADS].send((*site, request.clone())).unwrap();
             }
             let (come, began) = (Vec::from_iter(answers.iter().take(requests.len())), Instant::now());

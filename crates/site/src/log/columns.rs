@@ -78,10 +78,14 @@ pub fn unpack_some(
         if Some(field) > last_string {
             break;
         }
-        for _ in 0..varint::take(&mut bytes)? {
+        let count = varint::take(&mut bytes)?;
+        // Short texts have ASCII for their lengths, so one check of the encoding covers them all.
+        let (length, checked) = (bytes.len(), if is_wanted { valid_start(bytes) } else { "" });
+        for _ in 0..count {
             let text = varint::take_bytes(&mut bytes)?;
             if is_wanted {
-                dictionary.push(str::from_utf8(text).ok()?);
+                let end = length - bytes.len();
+                dictionary.push(checked.get(end - text.len()..end).or_else(|| str::from_utf8(text).ok())?);
             }
         }
     }
@@ -95,6 +99,11 @@ pub fn unpack_some(
         batch.columns[index].iter().fold(true, |all, value| all & is_known(value))
     };
     fields.iter().enumerate().all(fits).then_some(Unpacked { has_ages: !ages.is_empty() })
+}
+
+/// The longest start of some bytes that is UTF-8.
+fn valid_start(bytes: &[u8]) -> &str {
+    str::from_utf8(bytes).or_else(|error| str::from_utf8(&bytes[..error.valid_up_to()])).unwrap_or_default()
 }
 
 fn pack_list(index: usize, list: &[u32], out: &mut Vec<u8>) {
@@ -257,6 +266,21 @@ mod tests {
         );
         assert_eq!(read.columns, [[0, Batch::ABSENT, 1, 0], [7; 4]]);
         assert_eq!(read.dictionary(0).iter().collect::<Vec<_>>(), ["a", "b"]);
+    }
+
+    #[test]
+    fn texts_of_any_length_and_script_come_back_and_one_that_is_no_text_is_damage() {
+        let dictionaries = vec![["é", "", &"語".repeat(60), "zq"].into_iter().collect(); 2];
+        let batch = Batch { records: 4, columns: vec![vec![0, 1, 2, 3]; 2], dictionaries, ..Batch::default() };
+        let (fields, mut read) = (fields([FieldKind::String, FieldKind::String]), Batch::default());
+        unpack(&pack(&batch), 4, &fields, &mut read).unwrap();
+        assert_eq!(read.dictionaries, batch.dictionaries);
+        for letter in [0xa9, b'q'] {
+            let mut bytes = pack(&batch);
+            let at = bytes.iter().position(|byte| *byte == letter).unwrap();
+            bytes[at] = 0xff;
+            assert!(unpack(&bytes, 4, &fields, &mut read).is_none());
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@ mod worker;
 
 use std::sync::{Arc, Condvar, Mutex, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use safezone_protocol::lookup::{LANES, lane_of};
 use safezone_protocol::message::FromSite;
@@ -17,8 +18,13 @@ use tokio::sync::mpsc::{Sender, WeakSender};
 use crate::lock;
 use crate::shared::Shared;
 
+/// A query's tick ends within a second of its question. A site that has not sealed it after this long says why it cannot answer.
+const MOST_WAIT: Duration = Duration::from_millis(2200);
+const BEHIND: &str = "its disk or its clock is behind";
+
 /// The uplink's handle. Nothing that it does waits for the work.
 pub struct Queries {
+    incarnation: u64,
     lanes: [Arc<Lane>; LANES],
     wanted: [Option<Wanted>; LANES],
 }
@@ -58,10 +64,10 @@ enum State {
 }
 
 impl Queries {
-    pub fn new(shared: &Arc<Shared>) -> Self {
+    pub fn new(shared: &Arc<Shared>, incarnation: u64) -> Self {
         let lane =
             |_| Arc::new(Lane { shared: shared.clone(), job: Mutex::default(), has_news: Condvar::new() });
-        Self { lanes: std::array::from_fn(lane), wanted: Default::default() }
+        Self { incarnation, lanes: std::array::from_fn(lane), wanted: Default::default() }
     }
 
     /// Takes a question. A later one in its lane ends the work on it, and a repeat is answered with how far that has come.
@@ -74,8 +80,10 @@ impl Queries {
             }
             return;
         }
-        let Some(question) = Question::decode(&question.0) else {
-            return send(link, id, &Answer::Refused(UNREADABLE.into()));
+        let question = match Question::decode(&question.0) {
+            Some((incarnation, question)) if incarnation == self.incarnation => question,
+            Some(_) => return,
+            None => return _ = send(link, id, &Answer::Refused(UNREADABLE.into())),
         };
         let (to, sealed) = mpsc::channel();
         self.wanted[lane_of(id)] = match &question {
@@ -116,9 +124,9 @@ impl Job {
                 send(link, self.id, &Answer::Working);
             }
             State::Done(answer, told) => {
-                if !told.iter().filter_map(WeakSender::upgrade).any(|told| told.same_channel(link)) {
+                let is_told = told.iter().filter_map(WeakSender::upgrade).any(|told| told.same_channel(link));
+                if !is_told && send(link, self.id, answer) {
                     told.push(link.downgrade());
-                    send(link, self.id, answer);
                 }
             }
         }
@@ -126,16 +134,14 @@ impl Job {
 
     fn finish(&mut self, answer: Answer) {
         if let State::Working(link) = &self.state {
-            link.upgrade().inspect(|link| send(link, self.id, &answer));
-            self.state = State::Done(answer, vec![link.clone()]);
+            let is_sent = link.upgrade().is_some_and(|link| send(&link, self.id, &answer));
+            self.state = State::Done(answer, Vec::from_iter(is_sent.then(|| link.clone())));
         }
     }
 }
 
-/// A link that has a backlog is left to its reports.
-fn send(link: &Sender<FromSite>, id: u64, answer: &Answer) {
-    if link.capacity() > link.max_capacity() / 2 {
-        let answer = lookup::Answer::Explain(Opaque(answer.encode()));
-        _ = link.try_send(FromSite::Found(Found { id, answer }));
-    }
+/// False for a link that has a backlog, which is left to its reports.
+fn send(link: &Sender<FromSite>, id: u64, answer: &Answer) -> bool {
+    let found = || FromSite::Found(Found { id, answer: lookup::Answer::Explain(Opaque(answer.encode())) });
+    link.capacity() > link.max_capacity() / 2 && link.try_send(found()).is_ok()
 }

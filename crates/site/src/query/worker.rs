@@ -4,9 +4,9 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use safezone_protocol::{SealedTick, Tick};
-use safezone_query::{Plan, Records, Respondent, Table};
+use safezone_query::{Plan, Records, Respondent, Scanned};
 
-use super::{Job, Lane, Task, scan};
+use super::{BEHIND, Job, Lane, MOST_WAIT, Task, scan};
 use crate::lock;
 use crate::shared::Shared;
 
@@ -15,9 +15,6 @@ const KEEP: Duration = Duration::from_secs(15);
 
 /// No leader waits longer for an answer.
 const MOST_WORK: Duration = Duration::from_secs(10);
-
-/// A query's tick ends within a second of its question.
-const MOST_WAIT: Duration = Duration::from_millis(2200);
 
 pub fn run(lane: &Lane) {
     // On Linux this concerns one thread, and those that it starts.
@@ -61,12 +58,12 @@ impl<F: Fn() -> bool + Sync> Records for OnDisk<'_, F> {
 
     fn sealed(&self) -> Result<Option<SealedTick>, String> {
         match self.sealed.recv_timeout(MOST_WAIT) {
-            Err(RecvTimeoutError::Timeout) => Err("its disk or its clock is behind".into()),
+            Err(RecvTimeoutError::Timeout) => Err(BEHIND.into()),
             outcome => Ok(outcome.ok()),
         }
     }
 
-    fn scan(&self, plan: &Plan) -> Result<(Table, Option<String>), String> {
+    fn scan(&self, plan: &Plan) -> Result<Scanned, String> {
         scan::scan(self.shared, plan, &self.is_wanted).map_err(|error| format!("{error:#}"))
     }
 

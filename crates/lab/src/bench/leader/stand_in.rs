@@ -78,7 +78,7 @@ fn batch(played: u64) -> Span {
 fn look_up_no_records(site: &Site, lookup: &Lookup) -> Found {
     let no_rows = || {
         let lookup::Question::Explain(question) = &lookup.question else { return None };
-        let Question::Begin(scope, request) = Question::decode(&question.0)? else { return None };
+        let (_, Question::Begin(scope, request)) = Question::decode(&question.0)? else { return None };
         let condition = Plan::new(*scope).ok()?.condition;
         let (mut witness, summary) =
             Witness::new(Box::new(Table::new(condition.dims(), 0)), condition, false);

@@ -67,7 +67,8 @@ impl Calls {
         std::mem::take(&mut self.waiting).into_iter().for_each(|call| self.give_a_lane(call));
         loop {
             for lane in &mut self.lanes {
-                let polled = lane.as_mut().map(|(_, it)| it.poll_unpin(&mut Context::from_waker(Waker::noop())));
+                let polled =
+                    lane.as_mut().map(|(_, it)| it.poll_unpin(&mut Context::from_waker(Waker::noop())));
                 let Some(Poll::Ready(outcome)) = polled else { continue };
                 match (lane.take(), outcome) {
                     (Some((Call { mut query, asked, .. }, _)), Ok(Some(found))) => {
@@ -91,7 +92,8 @@ impl Calls {
         let Some(lane) = (0..LANES).find(fits) else { return self.waiting.push_back(call) };
         let (host, pace, subject) = (self.host.clone(), self.pace.clone(), call.asked.subject().clone());
         let not_before = host.at(call.query.when_ms.start) + LEAD;
-        let asking = async move { inquire(&mut Rounds::new(&*host, &pace, lane), &subject, not_before).await };
+        let asking =
+            async move { inquire(&mut Rounds::new(&*host, &pace, lane), &subject, not_before).await };
         self.lanes[lane] = Some((call, asking.boxed()));
     }
 }

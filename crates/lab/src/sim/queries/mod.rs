@@ -59,7 +59,9 @@ impl World<'_> {
                 && process.is_some_and(|it| it.machine.leader() == Some(CoordinatorId(*index as u8)))
         };
         let leaders = Vec::from_iter((0..self.replicas.len()).filter(leads));
-        let Some(process) = leaders.choose(&mut agenda.rng).and_then(|it| self.replicas[*it].process.as_mut()) else {
+        let Some(process) =
+            leaders.choose(&mut agenda.rng).and_then(|it| self.replicas[*it].process.as_mut())
+        else {
             return;
         };
         if let Some((query, asked)) = client.questions.draw(&mut agenda.rng, &process.copy.stored) {

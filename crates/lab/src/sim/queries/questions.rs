@@ -78,14 +78,18 @@ impl Questions {
         let limit = self.rules.rules()[rule].condition.limit;
         let top = rng.random_ratio(3, 4).then_some((*[1, 3, 10, 1000].choose(rng)?, rng.random_ratio(1, 4)));
         let is_lowest = top.map_or(matches!(limit, Limit::Below(_)), |(_, is_lowest)| is_lowest);
-        (request.top, request.order) = (top.map(|it| it.0), if is_lowest { Order::Lowest } else { Order::Highest });
+        (request.top, request.order) =
+            (top.map(|it| it.0), if is_lowest { Order::Lowest } else { Order::Highest });
         // With few bytes to spend, a small fleet needs as many rounds as a large one.
         let bytes = *[0, 300, 2000, 500_000].choose(rng)?;
         let asked = match top {
             Some(_) => Asked::Top(asking::subject(stored, &request).ok()?.within(bytes).into()),
             None => Asked::Preview(Trial::of_query(stored, &request, limit.threshold()).ok()?),
         };
-        Some((Query { rule, sites: sites.collect(), top, acknowledged: BTreeMap::new(), when_ms: 0..0 }, asked))
+        Some((
+            Query { rule, sites: sites.collect(), top, acknowledged: BTreeMap::new(), when_ms: 0..0 },
+            asked,
+        ))
     }
 }
 
@@ -95,11 +99,15 @@ fn variations(rule: &Rule) -> Vec<Table> {
     let window = format!("{}ms", rule.window_ticks * TICK_MS);
     let side = if matches!(rule.condition.limit, Limit::Below(_)) { "below" } else { "above" };
     let mut own = toml! { value = value by = by window = window };
-    own.insert(side.into(), Some(rule.condition.limit.threshold()).filter(|it| it.is_finite()).unwrap_or(1.0).into());
+    own.insert(
+        side.into(),
+        Some(rule.condition.limit.threshold()).filter(|it| it.is_finite()).unwrap_or(1.0).into(),
+    );
     own.extend(rule.filter.clone().map(|filter| ("where".into(), filter.into())));
     let least = i64::try_from(rule.condition.min_records).ok().filter(|least| *least > 1);
     own.extend(least.map(|least| ("min_records".into(), least.into())));
-    let with = |name: &str, value: Value| Table::from_iter(own.clone().into_iter().chain([(name.into(), value)]));
+    let with =
+        |name: &str, value: Value| Table::from_iter(own.clone().into_iter().chain([(name.into(), value)]));
     let mut all = vec![own.clone(), with("window", "3s".into())];
     if rule.is_keyed() {
         all.extend(["count()", "sum(status >= 500)"].map(|value| with("value", value.into())));
@@ -125,7 +133,13 @@ impl Asked {
             Self::Preview(trial) => {
                 let answer = trial.describe(found);
                 let rows = answer.worst.into_iter().map(|it| it.row).collect();
-                Reply { covers: answer.covers, rows, found: answer.across, proved_rows: 0, is_proved: answer.proved }
+                Reply {
+                    covers: answer.covers,
+                    rows,
+                    found: answer.across,
+                    proved_rows: 0,
+                    is_proved: answer.proved,
+                }
             }
         }
     }

@@ -1,13 +1,13 @@
 //! A site's lanes. Each models the daemon's thread, and answers through the product's [`Respondent`].
 
-use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use safezone_protocol::lookup::{LANES, lane_of};
 use safezone_protocol::message::lookup::{self, Found, Opaque};
 use safezone_protocol::message::{FromSite, ToSite};
 use safezone_protocol::{SealedTick, Tick, source_lists};
-use safezone_query::{Answer, Plan, Question, Records, Respondent, Splitter, Table};
+use safezone_query::{Answer, Parts, Plan, Question, Records, Respondent, Scanned, Splitter};
 use safezone_rules::{Batch, Rule, RuleSet};
 use safezone_simnet::Socket;
 use safezone_site::Translation;
@@ -22,6 +22,7 @@ const MOST_WAIT_MS: u64 = 2200;
 /// One process's lanes.
 #[derive(Default)]
 pub struct Desk {
+    incarnation: u64,
     lanes: [Option<Lane>; LANES],
     last_sealed: Tick,
     /// What is to be sent, and on which link.
@@ -46,19 +47,28 @@ enum State {
 }
 
 impl Desk {
+    pub fn new(incarnation: u64) -> Self {
+        Self { incarnation, ..Self::default() }
+    }
+
     /// Takes any message from a coordinator.
     pub fn take(&mut self, agenda: &mut Agenda, link: Socket, message: &ToSite) {
-        let ToSite::Lookup(lookup::Lookup { id, question: lookup::Question::Explain(bytes) }) = message else { return };
-        if *id == source_lists::LOOKUP_ID {
+        let ToSite::Lookup(lookup::Lookup { id, question: lookup::Question::Explain(bytes) }) = message
+        else {
             return;
-        }
+        };
+        let decoded = Question::decode(&bytes.0).filter(|_| *id != source_lists::LOOKUP_ID);
+        let Some((_, question)) = decoded.filter(|(incarnation, _)| *incarnation == self.incarnation) else {
+            return;
+        };
         let slot = &mut self.lanes[lane_of(*id)];
         slot.take_if(|lane| lane.done_ms + KEEP_MS < agenda.now_ms);
         match slot {
             Some(lane) if lane.id > *id => {}
-            Some(lane) if lane.id == *id => self.outbox.extend(lane.repeat(link).map(|it| (link, found(*id, &it)))),
+            Some(lane) if lane.id == *id => {
+                self.outbox.extend(lane.repeat(link).map(|it| (link, found(*id, &it))))
+            }
             _ => {
-                let question = Question::decode(&bytes.0).expect("the leader wrote it");
                 let is_slow = matches!(question, Question::Begin(..)) && agenda.rng.random_ratio(1, 8);
                 *slot = Some(Lane {
                     id: *id,
@@ -154,16 +164,19 @@ impl Records for InMemory<'_> {
     }
 
     /// The daemon's threads meet the keys in no fixed order.
-    fn scan(&self, plan: &Plan) -> Result<(Table, Option<String>), String> {
-        let mut batches = Vec::from_iter(self.log.iter().filter(|(stamp, _)| plan.ticks().contains(&stamp.tick)));
-        batches.shuffle(&mut <SmallRng as rand::SeedableRng>::seed_from_u64(self.seed));
+    fn scan(&self, plan: &Plan) -> Result<Scanned, String> {
+        let mut batches =
+            Vec::from_iter(self.log.iter().filter(|(stamp, _)| plan.ticks().contains(&stamp.tick)));
+        batches.shuffle(&mut SmallRng::seed_from_u64(self.seed));
         let (translation, mut translated) = (Translation::new(self.rules, &plan.rules), Batch::default());
-        let mut splitter = Splitter::new(plan, self.seed);
+        let rows = Parts::new(plan, self.seed);
+        let mut splitter = Splitter::new(plan, &rows);
         for (stamp, batch) in batches {
             translation.apply(batch, &mut translated, |_| unreachable!("a run keeps its fields"));
             splitter.add(stamp.dated, &translated);
         }
-        Ok((splitter.table, None))
+        splitter.finish();
+        Ok(Scanned { rows, flaw: None, work: Default::default() })
     }
 
     fn first_tick(&self) -> Option<Tick> {

@@ -66,6 +66,14 @@ fn the_first_48_fleets_of_pairs_break_no_promise() {
 }
 
 #[test]
+fn the_first_24_fleets_that_are_queried_break_no_promise() {
+    let generator = Generator { has_queries: true, ..Generator::default() };
+    assert_keep_the_promises(0..18, &generator);
+    assert_keep_the_promises(18..21, &Generator { has_pairs: true, ..generator.clone() });
+    assert_keep_the_promises(21..24, &Generator { has_distinct: true, ..generator });
+}
+
+#[test]
 fn the_first_24_fleets_that_count_distinct_clients_break_no_promise() {
     let generator = Generator { has_distinct: true, ..Generator::default() };
     assert_keep_the_promises(0..12, &generator);

@@ -152,6 +152,7 @@ impl Story {
             silent_ms: None,
             lag_ms: None,
             via: None,
+            incarnation: 0,
             log: None,
             position: 0,
             records: 6_000_000,

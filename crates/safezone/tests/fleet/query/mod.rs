@@ -2,6 +2,7 @@
 
 mod bounds;
 mod measure;
+mod measure_scans;
 mod oracle;
 mod preview;
 
