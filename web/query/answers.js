@@ -62,7 +62,8 @@ export function QueryAnswer({ query, answer }) {
   `;
 }
 
-function verdict({ by, across, proved }) {
+function verdict({ by, across, proved, value }) {
+  if (by.length === 0 && across === 0 && value === null) return "It has no value now";
   if (by.length === 0) return across > 0 ? "It is past this limit now" : "It is not past this limit now";
   if (across === 0) return proved ? "No group is past this limit now" : "No group was found past this limit";
   return `${proved ? "" : "At least "}${count(across, "group")} ${across === 1 ? "is" : "are"} past this limit now`;

@@ -103,11 +103,15 @@ impl Trial {
             let seconds = tick.since(Tick(first)) * TICK_MS / 1000;
             format!("the sites' logs are shorter than its window: they began {seconds} s ago")
         });
-        let has_no_records = self.subject.has_sites() && found.outcome.total.iter().all(|sum| *sum == 0);
+        let has_no_records = !found.answered.is_empty() && found.outcome.total.iter().all(|sum| *sum == 0);
+        let (records, least) = (found.records(&found.outcome.total), rule.condition.min_records);
         let room = rule.key_limits.max_groups as u64;
         let doubts = [
             has_no_records
                 .then(|| "no record in the window has its fields and passes its `where`".to_owned()),
+            (1..least)
+                .contains(&records)
+                .then(|| format!("the window has {records} records, and its `min_records` asks for {least}")),
             young,
             (cost.keys > room).then(|| {
                 format!("a site has {} keys, and it would watch {room}; raise its `max_groups`", cost.keys)

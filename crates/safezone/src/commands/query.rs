@@ -49,6 +49,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { value, r#where, sites, by, window, min_records, top, lowest, json, client } = args;
     let order = if lowest { Order::Lowest } else { Order::Highest };
+    let by = by.iter().map(|name| name.trim().to_owned()).collect();
     let request = QueryRequest { value, r#where, sites, by, window, min_records, top: Some(top), order };
     let answer =
         crate::runtime::block_on(async { anyhow::Ok(Client::new(&client)?.query(&request).await?) })?;
@@ -57,7 +58,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let head = answer.by.iter().cloned().chain(["RECORDS", "VALUE"].map(String::from)).collect();
     print::columns([head].into_iter().chain(answer.rows.iter().map(|row| cells(&answer.by, row))).collect())?;
-    let warnings = warnings(&answer.covers).chain(unproved(answer.proved, answer.proved_rows));
+    let last = match (answer.rows.iter().any(|row| row.value.is_some()), min_records) {
+        _ if answer.covers.sites == 0 => None,
+        (false, Some(least)) if answer.proved => Some(format!("no row has {least} records and a value")),
+        (false, None) if answer.proved => {
+            Some("no row has a value; a record counts only if it has every field that the query names".into())
+        }
+        _ => unproved(answer.proved, answer.proved_rows),
+    };
+    let warnings = warnings(&answer.covers).chain(last);
     warnings.for_each(|warning| eprintln!("warning: {warning}"));
     Ok(())
 }

@@ -271,7 +271,8 @@ mod tests {
     #[test]
     fn texts_of_any_length_and_script_come_back_and_one_that_is_no_text_is_damage() {
         let dictionaries = vec![["é", "", &"語".repeat(60), "zq"].into_iter().collect(); 2];
-        let batch = Batch { records: 4, columns: vec![vec![0, 1, 2, 3]; 2], dictionaries, ..Batch::default() };
+        let batch =
+            Batch { records: 4, columns: vec![vec![0, 1, 2, 3]; 2], dictionaries, ..Batch::default() };
         let (fields, mut read) = (fields([FieldKind::String, FieldKind::String]), Batch::default());
         unpack(&pack(&batch), 4, &fields, &mut read).unwrap();
         assert_eq!(read.dictionaries, batch.dictionaries);

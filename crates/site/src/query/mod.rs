@@ -83,7 +83,10 @@ impl Queries {
         let question = match Question::decode(&question.0) {
             Some((incarnation, question)) if incarnation == self.incarnation => question,
             Some(_) => return,
-            None => return _ = send(link, id, &Answer::Refused(UNREADABLE.into())),
+            None => {
+                send(link, id, &Answer::Refused(UNREADABLE.into()));
+                return;
+            }
         };
         let (to, sealed) = mpsc::channel();
         self.wanted[lane_of(id)] = match &question {

@@ -64,7 +64,11 @@ pub fn scan(shared: &Shared, plan: &Plan, is_wanted: &(impl Fn() -> bool + Sync)
     if catalog.has_hole_in(&ticks) {
         gaps.note(Caveat::LostInput, tick);
     }
-    Ok(Scanned { rows: job.parts, flaw: flaw_in_words(plan, gaps.into_gaps()), work: work + resumed.elapsed() })
+    Ok(Scanned {
+        rows: job.parts,
+        flaw: flaw_in_words(plan, gaps.into_gaps()),
+        work: work + resumed.elapsed(),
+    })
 }
 
 /// What the threads of one scan share.
@@ -78,7 +82,8 @@ impl<F: Fn() -> bool + Sync> Job<'_, F> {
     /// Adds some segments to the rows, and gives what those lack.
     fn read(&self, segments: &[Segment]) -> anyhow::Result<UnseenGaps> {
         let bytes = usize::try_from(segments.iter().map(|it| it.bytes).sum::<u64>()).unwrap_or(usize::MAX);
-        let (helpers, taken) = ((bytes / BYTES_PER_THREAD).min(threads::for_bytes(bytes) - 1), AtomicUsize::new(0));
+        let (helpers, taken) =
+            ((bytes / BYTES_PER_THREAD).min(threads::for_bytes(bytes) - 1), AtomicUsize::new(0));
         let work = || self.work(std::iter::from_fn(|| segments.get(taken.fetch_add(1, Ordering::Relaxed))));
         thread::scope(|scope| {
             // The work goes on without a thread that cannot be started.
@@ -96,7 +101,8 @@ impl<F: Fn() -> bool + Sync> Job<'_, F> {
         let Self { plan, parts, is_wanted } = self;
         let segments = segments.take_while(|_| has_room(parts) && is_wanted());
         let mut adder = Adder { plan, parts, splitter: Splitter::new(plan, parts) };
-        let gaps = reread::visit(segments, &plan.rules, |field| plan.split.reads(field), plan.ticks(), &mut adder)?;
+        let gaps =
+            reread::visit(segments, &plan.rules, |field| plan.split.reads(field), plan.ticks(), &mut adder)?;
         ensure!(
             has_room(parts),
             "its records have too many different values; split by fewer fields, or count fewer records"

@@ -47,6 +47,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             &json!({"rules": Vec::from_iter(found.map(with_estimate)), "warnings": preview.warnings}),
         );
     }
+    if rules.rules().is_empty() {
+        writeln!(std::io::stdout(), "{} has no rules.", args.file.display())?;
+    }
     found.into_iter().try_for_each(|(found, estimate)| show(found, estimate))?;
     preview.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(writeln!(std::io::stdout(), "Nothing was changed.")?)
@@ -67,6 +70,9 @@ fn show(found: &PreviewedRule, estimate: Estimate) -> anyhow::Result<()> {
     let (PreviewedRule { rule, by, across, cost, .. }, mut out) = (found, std::io::stdout());
     let at_least = if found.proved { "" } else { "at least " };
     match (by.is_empty(), across) {
+        (true, 0) if found.value.is_none() => {
+            writeln!(out, "{rule} has no value over {} records", found.records)?;
+        }
         (true, _) => {
             let verb = if *across > 0 { "is across its limit" } else { "is not across its limit" };
             writeln!(

@@ -169,11 +169,7 @@ async fn acknowledgements_and_alerts_under_a_stream_of_scans() -> Result<()> {
 async fn time_alerts(cluster: &Cluster, status: u32, end: Instant) -> Result<Vec<Duration>> {
     let until = async |wanted: &str| {
         let path = format!("/v1/rules/probe-{status}");
-        while cluster
-            .get(Node::Coordinator(0), &path)
-            .await
-            .is_none_or(|it| it["current"]["status"] != wanted)
-        {
+        while cluster.get(Node::Coordinator(0), &path).await.is_none_or(|it| it["status"] != wanted) {
             sleep(Duration::from_millis(10)).await;
         }
     };
