@@ -54,10 +54,13 @@ pub fn check(record: &Record, ledger: &Ledger, calls: &[(Query, Reply)]) -> Verd
         let at = query.when_ms.end..query.when_ms.end;
         let describe = |why| format!("{} at tick {}: {why}", call.oracle.rule.name, reply.covers.tick);
         if let Some(site) = call.missing_without_cause() {
-            let why =
-                format!("site-{site} is left out, though nothing was wrong: {:?}", reply.covers.problems);
+            let why = format!(
+                "site-{site} is left out or in doubt, though nothing was wrong: {:?}",
+                reply.covers.problems
+            );
             verdict.late(Promise::QueryAnswered, at.clone(), describe(why));
         }
+        verdict.counts.queries_answered += 1;
         match call.judge() {
             Some(Ok(())) => verdict.counts.queries_checked += 1,
             Some(Err(why)) => verdict.wrong(Promise::QueryTrue, at, describe(why)),
@@ -88,11 +91,15 @@ impl Call<'_> {
             && !missing_sites.iter().chain(excluded_sites).any(|it| *it == name)
     }
 
+    fn is_flawed(&self, site: usize) -> bool {
+        self.reply.covers.problems.iter().any(|it| it.site == format!("site-{site}"))
+    }
+
     fn answered(&self) -> impl Iterator<Item = usize> {
         self.query.sites.keys().copied().filter(|site| self.has(*site))
     }
 
-    /// A site that is left out, though nothing befell it or the coordinators since a lease and 3 s before the call.
+    /// A site that is left out or has a problem, though nothing befell it or the coordinators since a lease and 3 s before the call.
     fn missing_without_cause(&self) -> Option<usize> {
         let Range { start, end } = self.query.when_ms;
         let since_ms = start - self.oracle.lease_ms - SLACK_MS - DEADLINE_MS;
@@ -100,8 +107,10 @@ impl Call<'_> {
             let concerns = |it: &FaultSpan| it.kind.site().is_none_or(|other| other == site);
             self.record.faults.iter().any(|it| concerns(it) && it.touches(since_ms, end))
         };
+        let lacks_past = self.oracle.rule.windows.iter().any(|window| window.offset_ticks > 0);
+        let is_wanting = |site: usize| !self.has(site) || (self.is_flawed(site) && !lacks_past);
         let is_judged = self.record.from_ms <= start && self.record.wrong_time.is_none();
-        self.query.sites.keys().copied().find(|site| is_judged && !self.has(*site) && !has_cause(*site))
+        self.query.sites.keys().copied().find(|site| is_judged && is_wanting(*site) && !has_cause(*site))
     }
 
     /// `None` if the answer itself says that the rows of some site are not whole.
@@ -119,16 +128,19 @@ impl Call<'_> {
                 is_empty.then_some(()).ok_or("no site has answered, and it has a value or a proof".into()),
             );
         }
-        let is_flawed = |site: usize| covers.problems.iter().any(|it| it.site == format!("site-{site}"));
+        if self.record.wrong_time.is_none() && Tick(covers.tick) > Tick::at(self.query.when_ms.end + SLACK_MS)
+        {
+            return Some(Err("that tick is yet to come".into()));
+        }
         let is_ahead = |site: &usize| self.query.acknowledged.get(site).is_some_and(|it| it.0 > covers.tick);
-        if let Some(site) = self.answered().filter(|site| !is_flawed(*site)).find(is_ahead) {
+        if let Some(site) = self.answered().filter(|site| !self.is_flawed(*site)).find(is_ahead) {
             return Some(Err(format!(
                 "site-{site} had acknowledged tick {}",
                 self.query.acknowledged[&site]
             )));
         }
         let doubts = self.unnoticeable_losses();
-        if self.answered().any(is_flawed) || doubts.len() > MAX_DOUBTS {
+        if self.answered().any(|site| self.is_flawed(site)) || doubts.len() > MAX_DOUBTS {
             return None;
         }
         let without = |choice: usize| {
@@ -143,13 +155,23 @@ impl Call<'_> {
 
     /// The input that a site may lack, although no coordinator can tell.
     fn unnoticeable_losses(&self) -> Vec<Gap> {
+        let Range { start, end } = self.query.when_ms;
         let gap = |fault: &FaultSpan| match &fault.kind {
             FaultKind::InputLost { site, ticks, noticeable: false } => {
                 Some(Gap { site: *site, ticks: ticks.clone() })
             }
+            // A leader that cannot hear the site may take the other process for its successor.
+            &FaultKind::Duplicate { site, lacks_from } if fault.touches(start, end) => {
+                let hides = |it: &FaultSpan| it.kind.muffles(site) && it.touches(fault.from_ms, end);
+                self.record
+                    .faults
+                    .iter()
+                    .any(hides)
+                    .then_some(Gap { site, ticks: lacks_from..=Tick(u64::MAX) })
+            }
             _ => None,
         };
-        let begun = self.record.faults.iter().filter(|fault| fault.from_ms <= self.query.when_ms.end);
+        let begun = self.record.faults.iter().filter(|fault| fault.from_ms <= end);
         begun.filter_map(gap).filter(|gap| self.has(gap.site)).collect()
     }
 

@@ -171,7 +171,10 @@ pub struct Counts {
     /// The alerts that were judged while their data stood still.
     #[serde(default)]
     pub still_alerts: u64,
-    /// The answers to queries and previews that were found to be true.
+    /// The answers to queries and previews.
+    #[serde(default)]
+    pub queries_answered: u64,
+    /// Those that were found to be true. One that owns up to flawed input is not judged.
     #[serde(default)]
     pub queries_checked: u64,
 }
@@ -199,6 +202,7 @@ impl Counts {
         self.incidents_checked += other.incidents_checked;
         self.tickets_checked += other.tickets_checked;
         self.still_alerts += other.still_alerts;
+        self.queries_answered += other.queries_answered;
         self.queries_checked += other.queries_checked;
     }
 }
@@ -224,8 +228,12 @@ impl fmt::Display for Counts {
                 self.tickets_checked
             )?;
         }
-        if self.queries_checked > 0 {
-            writeln!(f, "{} answers to queries and previews were true", self.queries_checked)?;
+        if self.queries_answered > 0 {
+            writeln!(
+                f,
+                "{} of {} answers to queries were judged true",
+                self.queries_checked, self.queries_answered
+            )?;
         }
         if self.still_alerts > 0 {
             writeln!(f, "{} alerts were judged while their data stood still", self.still_alerts)?;

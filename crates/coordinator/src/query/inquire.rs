@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use safezone_protocol::lookup::Route;
-use safezone_protocol::timing::{BEAT_STEP_TICKS, MAX_PRESENT_LEAD_MS};
-use safezone_protocol::{Now, SiteId, SiteView, Tick};
+use safezone_protocol::timing::{BEAT_STEP_TICKS, CUT_DEADLINE_MS, MAX_PRESENT_LEAD_MS, PROMISE_MS};
+use safezone_protocol::{Now, SiteId, SiteView, TICK_MS, Tick};
 use safezone_query::{Answer, Inquiry, Question, Scope, UNREADABLE, Unions};
 use tokio::task::block_in_place;
 use tokio::time::Instant;
@@ -33,11 +33,46 @@ const SURE_TICKS: u64 = 6000;
 pub type Missing = BTreeMap<SiteId, Option<String>>;
 
 /// Asks about a window that ends `not_before` an instant. `None` if a site needs its log, and may not read it.
+///
+/// If a site has no part in the answer because another process has taken its place, as in a pair, all are asked again.
 pub async fn inquire(
     rounds: &mut Rounds<'_, impl Host>,
     subject: &Subject,
     not_before: Instant,
 ) -> Result<Option<Findings>, Deposed> {
+    let began = rounds.host.now();
+    loop {
+        let Some((findings, silent)) = ask_once(rounds, subject, not_before).await? else { return Ok(None) };
+        if rounds.host.now() >= began + SCAN_PATIENCE || !has_successor(rounds, &silent).await? {
+            return Ok(Some(findings));
+        }
+    }
+}
+
+/// Whether another process now speaks for one of these silent sites. A pair has the rest of its 3 s to find one.
+async fn has_successor(rounds: &Rounds<'_, impl Host>, silent: &[SiteView]) -> Result<bool, Deposed> {
+    let end = rounds.host.now() + Duration::from_millis(PROMISE_MS - CUT_DEADLINE_MS);
+    while !silent.is_empty() {
+        let (views, _) = rounds.look().await?;
+        let is_new = |view: &SiteView| {
+            silent.iter().any(|it| it.site == view.site && it.incarnation != view.incarnation)
+        };
+        if views.iter().any(is_new) {
+            return Ok(true);
+        } else if rounds.host.now() >= end || silent.iter().all(|view| view.pair.is_none()) {
+            break;
+        }
+        rounds.host.sleep(Duration::from_millis(TICK_MS)).await;
+    }
+    Ok(false)
+}
+
+/// It also gives the sites that were silent.
+async fn ask_once(
+    rounds: &mut Rounds<'_, impl Host>,
+    subject: &Subject,
+    not_before: Instant,
+) -> Result<Option<(Findings, Vec<SiteView>)>, Deposed> {
     let (host, may_read_logs) = (rounds.host, rounds.may_read_logs());
     rounds.keep_pace().await;
     let ((views, now), began) = (rounds.look().await?, host.now());
@@ -115,8 +150,9 @@ pub async fn inquire(
         // The sums of no site are 0, and that is nobody's count.
         (outcome.has_total, outcome.is_proved) = (false, false);
     }
+    let silent = sites.into_iter().filter(|view| missing.get(&view.site) == Some(&None)).cloned().collect();
     let covers = subject.covers(now, (since, tick), &answered, missing);
-    Ok(Some(Findings { covers, outcome, condition, answered }))
+    Ok(Some((Findings { covers, outcome, condition, answered }, silent)))
 }
 
 /// A site has a running rule's sums only as it seals a tick, so that must be to come. It has keys only at some ticks.

@@ -147,7 +147,9 @@ impl Replica {
         machine.recall(now, served, FleetId(incarnation));
         self.process = Some(Process {
             machine,
-            max_report_bytes: max_report_bytes(&copy.stored.rules.set, outside.plan.bounds),
+            // The product's own bounds always have room for the answer to a query, and a plan's may be tiny.
+            max_report_bytes: max_report_bytes(&copy.stored.rules.set, outside.plan.bounds)
+                .max(if outside.plan.has_queries { 2 * safezone_query::MAX_MESSAGE_BYTES } else { 0 }),
             copy: Arc::new(copy),
             view,
             stream_grace,

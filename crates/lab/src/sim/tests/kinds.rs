@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use super::*;
 
-fn assert_keep_the_promises(seeds: Range<u64>, generator: &Generator) {
-    seeds.into_par_iter().for_each(|seed| {
+fn assert_keep_the_promises(seeds: Range<u64>, generator: &Generator) -> Vec<Verdict> {
+    let judge = |seed: u64| {
         let name = generator.kinds().fold(seed.to_string(), |name, kind| format!("{name}-{kind}"));
         let arguments =
             generator.kinds().fold(format!("--seed {seed}"), |all, kind| format!("{all} --{kind}"));
-        assert_keeps_the_promises_or_is_known(&generator.draw(seed), &name, &arguments);
-    });
+        assert_keeps_the_promises_or_is_known(&generator.draw(seed), &name, &arguments)
+    };
+    seeds.into_par_iter().map(judge).collect()
 }
 
 #[test]
@@ -68,9 +69,15 @@ fn the_first_48_fleets_of_pairs_break_no_promise() {
 #[test]
 fn the_first_24_fleets_that_are_queried_break_no_promise() {
     let generator = Generator { has_queries: true, ..Generator::default() };
-    assert_keep_the_promises(0..18, &generator);
-    assert_keep_the_promises(18..21, &Generator { has_pairs: true, ..generator.clone() });
-    assert_keep_the_promises(21..24, &Generator { has_distinct: true, ..generator });
+    let kinds = [
+        (0..18, generator.clone()),
+        (18..21, Generator { has_pairs: true, ..generator.clone() }),
+        (21..24, Generator { has_distinct: true, ..generator }),
+    ];
+    let verdicts: Vec<_> =
+        kinds.into_par_iter().flat_map(|(seeds, kind)| assert_keep_the_promises(seeds, &kind)).collect();
+    let total = |count: fn(&Verdict) -> u64| verdicts.iter().map(count).sum::<u64>();
+    assert!(2 * total(|it| it.counts.queries_checked) > total(|it| it.counts.queries_answered).max(2000));
 }
 
 #[test]

@@ -57,6 +57,11 @@ fn show(applied: &Applied, dry_run: bool) -> anyhow::Result<()> {
     let mut out = std::io::stdout().lock();
     for difference in differences {
         writeln!(out, "{}", difference.to_string().trim_end())?;
+        if difference.after
+            && difference.edits.iter().any(|edit| edit.setting == "shadow" && edit.to.is_none())
+        {
+            writeln!(out, "    (its open incidents page at once)")?;
+        }
     }
     if differences.is_empty() && !already_running {
         writeln!(out, "only comments, layout or order differ")?;

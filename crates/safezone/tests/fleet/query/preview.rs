@@ -88,7 +88,8 @@ async fn a_preview_changes_nothing_and_agrees_with_its_rules_once_they_are_appli
 async fn a_preview_says_what_the_logs_lack() -> Result<()> {
     let records = oracle::records(&mut StdRng::seed_from_u64(5), 200, 4, 10.0);
     let cluster = start(|spec| spec, ERRORS, &records).await?;
-    let rules = "{ name = 'by-pop', value = 'count()', by = ['pop'], above = 1 }, { name = 'daily', value = 'count()[1d]', below = 1e6 }";
+    let rules = "{ name = 'by-pop', value = 'count()', by = ['pop'], above = 1 }, { name = 'daily', value = 'count()[1d]', below = 1e6 }, \
+        { name = 'picky', value = 'mean(kib)', above = 1, min_records = 5000 }";
     let printed = run(&cluster, &["preview"], &format!("{}\npop.type = 'string'", config(rules)))?;
     let (new_field, long) = printed.split_once("daily").unwrap();
     assert!(
@@ -97,6 +98,10 @@ async fn a_preview_says_what_the_logs_lack() -> Result<()> {
     );
     assert!(
         long.contains("200 over 200 records") && long.contains("logs are shorter than its window"),
+        "{printed}"
+    );
+    assert!(
+        long.contains("picky has no value over 200 records") && long.contains("`min_records` asks for 5000"),
         "{printed}"
     );
     Ok(())
