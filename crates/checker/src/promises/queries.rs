@@ -47,13 +47,16 @@ pub struct Reply {
 }
 
 /// Judges each answer. The `ledger` has every batch of the run, added up for the rules that were asked about.
-pub fn check(record: &Record, ledger: &Ledger, calls: &[(Query, Reply)]) -> Verdict {
+///
+/// `cut_off` has each time that a member of a pair could reach no coordinator. That is no fault in the record, since no status
+/// may show it. But a query does not wait until the pair has noticed.
+pub fn check(record: &Record, ledger: &Ledger, calls: &[(Query, Reply)], cut_off: &[FaultSpan]) -> Verdict {
     let (oracles, mut verdict) = (Vec::from_iter(Oracle::of_config(ledger, 0)), Verdict::default());
     for (query, reply) in calls {
         let call = Call { record, oracle: &oracles[query.rule], query, reply };
         let at = query.when_ms.end..query.when_ms.end;
         let describe = |why| format!("{} at tick {}: {why}", call.oracle.rule.name, reply.covers.tick);
-        if let Some(site) = call.missing_without_cause() {
+        if let Some(site) = call.missing_without_cause(cut_off) {
             let why = format!(
                 "site-{site} is left out or in doubt, though nothing was wrong: {:?}",
                 reply.covers.problems
@@ -100,12 +103,12 @@ impl Call<'_> {
     }
 
     /// A site that is left out or has a problem, though nothing befell it or the coordinators since a lease and 3 s before the call.
-    fn missing_without_cause(&self) -> Option<usize> {
+    fn missing_without_cause(&self, cut_off: &[FaultSpan]) -> Option<usize> {
         let Range { start, end } = self.query.when_ms;
         let since_ms = start - self.oracle.lease_ms - SLACK_MS - DEADLINE_MS;
         let has_cause = |site: usize| {
             let concerns = |it: &FaultSpan| it.kind.site().is_none_or(|other| other == site);
-            self.record.faults.iter().any(|it| concerns(it) && it.touches(since_ms, end))
+            self.record.faults.iter().chain(cut_off).any(|it| concerns(it) && it.touches(since_ms, end))
         };
         let lacks_past = self.oracle.rule.windows.iter().any(|window| window.offset_ticks > 0);
         let is_wanting = |site: usize| !self.has(site) || (self.is_flawed(site) && !lacks_past);

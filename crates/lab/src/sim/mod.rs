@@ -108,7 +108,11 @@ fn judge(mut world: World, falsify: impl FnOnce(&mut Record)) -> Outcome {
     let mut verdict = promises::check_asking(&record, &|question| {
         if question.is_alone { key_visits.look_up(question) } else { visits::look_up(visits, question) }
     });
-    world.outside.queries.iter().for_each(|client| verdict.add(client.judge(&record)));
+    world
+        .outside
+        .queries
+        .iter()
+        .for_each(|client| verdict.add(client.judge(&record, world.outside.plan, start_ms)));
     network::name_full_lines(&record, &mut verdict);
     // Under bad advice a status may be late, as long as the old one is not served.
     verdict.broken.retain(|broken| !record.has_bad_advice || broken.severity == Severity::Wrong);

@@ -16,11 +16,11 @@ use safezone_simnet::Node;
 pub use self::leader::Calls;
 use self::questions::Questions;
 pub use self::site::Desk;
-use super::plan::Configs;
+use super::plan::{Configs, Episode, Fault, Plan};
 use super::world::{Event, World};
 use crate::oracle::{Ack, Ledger};
 use crate::promises::queries::{self, Query, Reply};
-use crate::promises::{Record, Verdict};
+use crate::promises::{FaultKind, FaultSpan, Record, Verdict};
 
 /// What may be asked, and what came of it.
 pub struct Client {
@@ -44,8 +44,22 @@ impl Client {
         *last = ack.tick.max(*last);
     }
 
-    pub fn judge(&self, record: &Record) -> Verdict {
-        queries::check(record, &self.ledger, &self.calls)
+    pub fn judge(&self, record: &Record, plan: &Plan, start_ms: u64) -> Verdict {
+        let cut_off = |episode: &Episode| {
+            let site = episode.fault.pair().filter(|_| matches!(episode.fault, Fault::CutPeers(..)))?;
+            let from_ms = start_ms + episode.at_ms;
+            Some(FaultSpan {
+                from_ms,
+                until_ms: from_ms + episode.for_ms,
+                kind: FaultKind::Unreachable(site),
+            })
+        };
+        queries::check(
+            record,
+            &self.ledger,
+            &self.calls,
+            &Vec::from_iter(plan.episodes.iter().filter_map(cut_off)),
+        )
     }
 }
 
