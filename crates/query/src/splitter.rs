@@ -14,6 +14,9 @@ use crate::{Parts, Plan, RowList, Table};
 /// How much a list may take before it is added. One thread's lists thus take 1 MiB for few keys, and 32 MiB at most.
 const LIST_BYTES: Range<usize> = 4 << 10..128 << 10;
 
+/// A list is written in pieces of this size. To write to all lists row by row would miss the cache at every other row.
+const PIECE_BYTES: usize = 1 << 10;
+
 /// Stands before a sum that needs more than 64 bits.
 const WIDE: i64 = i64::MIN;
 
@@ -33,6 +36,8 @@ pub struct Splitter<'a> {
 struct List {
     /// For each row its hash, its key's length, its key and its sums.
     bytes: Vec<u8>,
+    /// Its next piece.
+    piece: Vec<u8>,
     rows: usize,
     /// For a distinct count, each record's row and hash.
     seen: Vec<(usize, u64)>,
@@ -85,6 +90,7 @@ impl<'a> Splitter<'a> {
     fn add_list(&mut self, part: usize) {
         let list = &mut self.lists[part];
         if list.rows > 0 {
+            list.bytes.append(&mut list.piece);
             list.part_bytes = self.parts.add_to(part, |table| list.add_to(table));
             list.bytes.clear();
             list.seen.clear();
@@ -102,16 +108,19 @@ impl List {
     #[inline]
     fn push(&mut self, hash: u32, key: KeyRef, sums: &[i128]) {
         let head = (key.as_bytes().len() as u64) << 32 | u64::from(hash);
-        self.bytes.extend_from_slice(&head.to_le_bytes());
-        self.bytes.extend_from_slice(key.as_bytes());
+        self.piece.extend_from_slice(&head.to_le_bytes());
+        self.piece.extend_from_slice(key.as_bytes());
         for &sum in sums {
             let narrow = i64::try_from(sum).unwrap_or(WIDE);
-            self.bytes.extend_from_slice(&narrow.to_le_bytes());
+            self.piece.extend_from_slice(&narrow.to_le_bytes());
             if narrow == WIDE {
-                self.bytes.extend_from_slice(&sum.to_le_bytes());
+                self.piece.extend_from_slice(&sum.to_le_bytes());
             }
         }
         self.rows += 1;
+        if self.piece.len() >= PIECE_BYTES {
+            self.bytes.append(&mut self.piece);
+        }
     }
 
     fn add_to(&self, table: &mut Table) {

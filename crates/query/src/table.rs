@@ -139,6 +139,7 @@ impl Table {
         fn touch<T: Copy>(list: &[T]) {
             list.iter().step_by(CACHE_LINE_BYTES / size_of::<T>()).for_each(|item| _ = black_box(*item));
         }
+        self.index.iter().for_each(|entry| _ = black_box(*entry));
         touch(&self.rows.keys);
         touch(&self.rows.bounds);
         touch(&self.rows.sums);

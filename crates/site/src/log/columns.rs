@@ -195,10 +195,13 @@ fn unpack_block(bytes: &mut &[u8], values: usize, column: Option<&mut Vec<i64>>)
     let largest = largest_code(width);
     column.extend((0..values).map(|index| {
         let bit = index * width as usize;
-        let word = u128::from_le_bytes(*padded[bit / 8..].first_chunk().expect("it is padded"));
+        let from = &padded[bit / 8..];
         #[expect(clippy::cast_possible_truncation, reason = "only the low bits are wanted")]
-        let code = (word >> (bit % 8)) as u64 & largest;
-        match code {
+        let word = match width {
+            ..=56 => u64::from_le_bytes(*from.first_chunk().expect("it is padded")) >> (bit % 8),
+            _ => (u128::from_le_bytes(*from.first_chunk().expect("it is padded")) >> (bit % 8)) as u64,
+        };
+        match word & largest {
             code if flags & HAS_ABSENT != 0 && code == largest => Batch::ABSENT,
             code => min.wrapping_add(code.cast_signed()),
         }
