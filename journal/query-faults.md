@@ -29,8 +29,6 @@ A site's threads, its files and the tokens' budgets are models or left out. An a
 
 Two failures were the checker's or the model's. A leader that cannot hear a site may take its clone for a successor, as it does for a status. And a plan's tiny bounds had shrunk the largest message below an answer, which the product's never do.
 
-SWEEPS
-
 ## What is left
 
 **Large answers can fill a narrow line into the leader, and make an alert late.** In seed 27, eight sites share 880 kbit/s, and tops of 1,000 rows bring up to 256 kB in a round. The line was full for 20 s, and a finding was 3.1 s late.

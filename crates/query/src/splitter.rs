@@ -183,7 +183,7 @@ mod tests {
         };
         let plan = Plan::new(scope).unwrap();
         // Two records of the first key add up to just the number that marks a wide sum.
-        let size = |id: i64| [i64::MIN / 2, i64::MAX, id, -id][(id % 4) as usize];
+        let size = |id: i64| [i64::MIN / 2, i64::MAX, id, -id][usize::try_from(id).unwrap() % 4];
         let batches = Vec::from_iter((0..400).map(|nth: i64| {
             let ids = Vec::from_iter((0..1000).map(|at| (nth * 977 + at / 2 * 31) % 50_000));
             Batch {

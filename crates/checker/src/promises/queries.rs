@@ -131,7 +131,9 @@ impl Call<'_> {
                 is_empty.then_some(()).ok_or("no site has answered, and it has a value or a proof".into()),
             );
         }
-        if self.record.wrong_time.is_none() && Tick(covers.tick) > Tick::at(self.query.when_ms.end + SLACK_MS)
+        if covers.sites > 0
+            && self.record.wrong_time.is_none()
+            && Tick(covers.tick) > Tick::at(self.query.when_ms.end + SLACK_MS)
         {
             return Some(Err("that tick is yet to come".into()));
         }

@@ -45,6 +45,7 @@ struct Loaded {
 }
 
 impl Shape {
+    #[expect(clippy::cast_possible_truncation, reason = "a rank is rounded down")]
     async fn load(&self) -> Result<Loaded> {
         let rule = |status| {
             format!(
