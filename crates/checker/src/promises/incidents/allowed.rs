@@ -98,7 +98,7 @@ impl Incidents<'_> {
         let is_across_in_hindsight = |tick| {
             self.alert.is_key
                 && self.timeline.whole.at(self.alert.key, tick).across == Some(true)
-                && self.takeovers().any(|it| (tick..=look.tick).contains(&it.start))
+                && self.takeovers().any(|it| (tick..=Tick::at(look.made_ms.end).0).contains(&it.start))
         };
         let is_filled = |tick| self.may_fill_at(tick, Lean::Across);
         let may_go_on = |tick| is_filled(tick) || is_across_in_hindsight(tick);
