@@ -171,8 +171,9 @@ async fn scraped(cluster: &Cluster, series: &str) -> f64 {
 
 /// The value that a customer's page shows, and each point of its chart as the arrow keys read it.
 async fn read_page(browser: &Browser, customer: &str) -> Vec<Claim> {
-    browser.sees(".facts", " records at ").await;
-    let fact = browser.text(".facts div").await;
+    let facts = async || Some(browser.text(".facts").await).filter(|it| it.contains(" records at "));
+    let fact = async || facts().await.and(Some(browser.text(".facts div").await)).filter(|it| !it.is_empty());
+    let fact = wait_until("the page shows a value", PATIENCE, fact).await.unwrap();
     let [_, value, note] = fact.lines().collect::<Vec<_>>()[..] else { panic!("{fact}") };
     let now = (tick_at(note), value.to_owned());
 
