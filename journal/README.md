@@ -141,6 +141,8 @@ Older entries use the names that the code had then:
 | [the run at the target](run-at-the-target.md) | A million customers under ten rules at 800 real sites, and how to judge that |
 | [a busy leader](a-busy-leader.md) | Why each rule has its own end in the read lease, and why long steps count against no site |
 | [fewer probes and scans](fewer-probes-and-scans.md) | What the messages under ten rules are, why slow rules share one tick, and what a step looks at |
+| [asking ahead](asking-ahead.md) | Each message counted by its cause, and keys that are asked for before they open |
+| [takeovers and restarts at the target](takeovers-and-restarts-at-the-target.md) | Why a new leader called healthy sites missing, what a restart costs a round, and what is still late |
 | [where the time goes](where-the-time-goes.md), [and after the mends](where-the-time-goes-after-the-mends.md) | Each phase of the run at the target beside its limit, what it waits for, and what stands in the way |
 | [every site restarts](every-site-restarts.md) | The run at the target with pairs and a restart of all 800 sites, and its messages by kind |
 | [rounds that fall behind](late-rounds.md) | Why keyed rules had no status under loss and with sites away, and how a late round catches up |

@@ -83,7 +83,7 @@ These backtests set the code before beside `bac1b678`. Their answers are judged,
 ## What has been run on `bac1b678`
 
 - Passed: the protocol's unit tests and stories, the lab's `backtest` tests, clippy for the protocol, and `sim --large --seeds 7000..7012`.
-- **The saved plans have no verdict.** Their test timed out after 600 s, at idle priority on a full machine.
+- **The saved plans have no verdict.** Their test timed out after 600 s, at idle priority on a full machine. They have since run, with the mends of `64173d97`: 610 pass, 11 fail as is known, four known failures now pass, and none fails anew.
 - Not run: the model checks, every other crate's tests, the fleet tests, the fault scripts, a takeover on real processes, and the figures of [the performance page](../docs/performance.md). Those for the 3 s deadline may have moved.
 - A backtest of all ten rules at 800 sites did not finish in the time that it was given.
 - The new unit test covers only the mark. No test fails if the policy stops asking ahead. The backtest of 200 sites above would do for one, and takes 20 s.

@@ -23,7 +23,7 @@ The stories in `key_leases.rs` have three sites and a storm of 1,500 keys. They 
 | cut, with a long `for` | | at least 9 s more of answers |
 
 The first guess was that settled keys would be served all through a long round. They are not. While the leader is at one tick it enters no later statements, so it knows nothing newer of any key, and the gain is that one round.
-More would take a book that can be read at two ticks. A single commit that takes seconds is a stalled store, and ends every lease, as before.
+More would take a book that can be read at two ticks, or [a look at the updates that wait](takeovers-and-restarts-at-the-target.md#a-key-is-served-through-a-long-round). A single commit that takes seconds is a stalled store, and ends every lease, as before.
 
 **On real processes the gain is that one round.** Three sites and three coordinators shared four cores, with a test build. 600,000 new keys crossed at once, under a rule with the 3 s deadline, and two replicas were polled ten times a second.
 In one run the rule had no answer for 9.4 s, and a calm key and one that fired had none for 7.7 s. A key of the storm was last SAFE 2.1 s after its crossing. The release build of `b222729a` had no answer of any kind for 6.9 s.

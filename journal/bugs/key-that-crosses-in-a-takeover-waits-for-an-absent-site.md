@@ -38,4 +38,4 @@ Earlier releases store none, so a crossing during the takeover of an upgrade sti
 The story of an upgrade now takes this list out of the store, as it does all else that the old release never wrote.
 
 **Another result, not traced.** With `--seed 9418 --runs 4 --keys 100000 --crossing 100 --busy 1500`, at 800 sites, three runs missed their alerts for over a lease, which the checker calls wrong. In the first, the keyed rule never had a status, even before the fault, and its round waited for the leader.
-`b222729a` alerts after 1.7 s on that seed, but its simulator did not charge for the work of a step, so that may be no regression of the product.
+`b222729a` alerts after 1.7 s on that seed, but its simulator did not charge for the work of a step, so that may be no regression of the product. [It was the simulator's charge](../takeovers-and-restarts-at-the-target.md#the-benchmark-that-missed-its-alerts).
