@@ -28,6 +28,7 @@ Older entries use the names that the code had then:
 | [wire](wire.md) | Reports as lean as a bare push, and versions that let a fleet be upgraded a node at a time |
 | [explain](explain.md) | Splitting a window by any field, from the logs, in a few rounds |
 | [queries](queries.md) | A top of any value, previews, and how an incident is known to be a shadow |
+| [query scans](query-scans.md) | The roofline of a query that reads the log, and acknowledgements and alerts beside it |
 | [query faults](query-faults.md) | Queries in the simulator, and the wrong rows that it found |
 | [zones](zones.md), [expression zones](expression-zones.md) | Safe functions that are proved, for any statistic |
 | [totals and windows](totals-and-windows.md), [default zones](default-zones.md) | Zones for counts, for several windows, and for keys that nobody has mentioned |

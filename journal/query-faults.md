@@ -29,6 +29,22 @@ A site's threads, its files and the tokens' budgets are models or left out. An a
 
 Two failures were the checker's or the model's. A leader that cannot hear a site may take its clone for a successor, as it does for a status. And a plan's tiny bounds had shrunk the largest message below an answer, which the product's never do.
 
+## Fresh seeds
+
+After those mends, 480 fresh seeds had **no wrong answer**. Of 67,640 answers, 65,364 were judged row by row, and the others owned up to flawed input.
+
+| With `--queries` and | Seeds | Late |
+|---|---|---|
+| nothing else | 310000..310150 | 310099 |
+| `--pairs` | 320000..320080 | |
+| `--distinct` | 330000..330060 | |
+| `--checkpoints --backlogs` | 340000..340050 | |
+| `--clocks` | 350000..350050 | 350048 |
+| `--restores` | 360000..360050 | 360014, in which an alert was 4.8 s late |
+| `--successions` | 370000..370040 | |
+
+In all three the line into a coordinator was full. So it was in 3 of the 320 seeds of the earlier sweeps, which pass without queries. No fleet of 800 sites was run.
+
 ## What is left
 
 **Large answers can fill a narrow line into the leader, and make an alert late.** In seed 27, eight sites share 880 kbit/s, and tops of 1,000 rows bring up to 256 kB in a round. The line was full for 20 s, and a finding was 3.1 s late.
@@ -43,3 +59,5 @@ Answers are paced by a site's allowance, which is about 1 Mbit/s for each site o
 | Let the size of answers grow from a few packets, as they come promptly | This is the likely mend. A busy leader looks like a narrow line to it, so it needs a run at 800 sites |
 
 A late site is also asked again on every route, and sends its answer on each, which makes a full line fuller.
+
+In one earlier run, `--queries --pairs --seed 7010`, the members of a pair were never in sync again. All sites had been cut off, the leader had lost power, and a standby had come back empty. It passes without queries, and was not traced.
