@@ -13,23 +13,23 @@ late, twice, falsely or never.
 |---|---|---|---|
 | 1 | Two sites are each across by themselves. One goes dark, and the other recovers | The page ended, and came again as the first returned. Under `count()` it was one page | Mended. Story `failing-site-goes-dark` |
 | 2 | Three sites have 40 clients each, under `above = 100` and `for = "25s"`. One is paused for 11 s | The wait began again, so the page came at 43 s. Under `count()` it came at 27 s | Mended. Story `site-blinks-in-a-wait` |
-| 3 | 60,000 keys that the rule's table does not list, at a site with little memory | Listed customers that came afterward were UNCERTAIN, and did not page with 40,000 clients | Mended for busy and named keys. Unlisted keys still take room. Story `unlisted-keys-take-no-room` |
+| 3 | 60,000 keys that the rule's table does not list, at a site with little memory | Listed customers that came afterward were UNCERTAIN, and did not page with 40,000 clients | Mended, at first only for busy and named keys. Story `unlisted-keys-take-no-room` |
 | 4 | 70,000 keys need their hashes, under `above = 1` | The rule answered 503 for as long as it was watched, and new keys that were across had neither a page nor a ticket | Mended; the author had found it too |
 | 5 | A steady crowd of 80 uses three of four sites each, under `above = 100`. A healthy site is dark | Two blips of 10 s, which began 37 s apart, paged under `for = "30s"`. With no `for`, a page stayed open for 49 s after its cause, until that site returned | Mended. Stories `crowd-keeps-no-wait-going` and `crowd-keeps-no-page-open` |
-| 6 | As the first, but both sites have the same 150 clients | The page ended, and came again 7 s later as the dark site returned | Mended afterward by the author, and seen to hold in the simulator. Story `dark-site-shares-its-botnet` has yet to be run again |
+| 6 | As the first, but both sites have the same 150 clients | The page ended, and came again 7 s later as the dark site returned | Mended. Story `dark-site-shares-its-botnet` |
 
 The first two had one cause: a missing site's last word counted as nothing, since others may share its values. The tester advised counting it in full,
 as safe because a page still needs the seen value to be across. That was a wrong guess, and made the fifth. Neither bias is right for both a botnet and
 a crowd. The missing fact was how many values only that site had, which the leader now works out from the hashes that it holds. The sixth comes of that:
 the site had none alone as it left, although its own count was over the limit. The filled value should never be under one site's last word.
 
-Three smaller things were changed too. An empty `distinct_secret` silenced the warning about it. The guide said that values never leave a site, although
+Three smaller things were changed too. An empty `distinct_secret`, which was then a setting, silenced the warning about it. The guide said that values never leave a site, although
 `query` and `explain` show any declared field. And a number field skips ids of 2^63 or more, so the guide now says to declare ids as strings.
 
 ## What held
 
 `checks/distinct.py` has nine rules over six customers, with `by`, `where`, `for` on both sides of a lease, `recover_at`, a table with limits from 1, and weights.
-Counts rise and fall across the limits in a window of 10 s. Sites are killed and paused, leaders too, all coordinators restart, and the secret and the table are edited.
+Counts rise and fall across the limits in a window of 10 s. Sites are killed and paused, leaders too, all coordinators restart, and the table is edited. So is a filter that every record passes, which refills the sets. In the runs below it was the secret.
 Its oracle counts sets of the acknowledged records.
 
 | Run | Cuts | Statuses | Of those, timed | Pages | Queries | Audits | Wrong or late |
