@@ -294,6 +294,23 @@ In the other 21 single faults no status was UNCERTAIN, the crossing took at most
 Twelve clean stops of the active member in a row, near the leader, held up input for 0.03 to 0.06 s. In 18 more, either member was stopped or killed within 20 ms of the signal, and all 5,607 batches counted once.
 In 90 calm seconds, a pair sent the coordinator 160 bytes in 10 packets, and a lone site 157 in 10. Of 150 fresh seeds of `sim --pairs`, with round trips of up to 200 ms, none was wrong or late.
 
+## Speed
+
+    safezone-lab bench-site kestrel --duration 25s [--pairs]
+    safezone-lab bench-site customers --customers 1000000 --rules 3 --duration 25s [--pairs]
+
+Release builds of `c42a5499` and `65d2733c` ran in turn, three times each, on an idle machine of 32 cores. The two loads ran side by side on its one disk, and every sum was checked. In 25 s the second load reaches 521,976 keys.
+
+| ms | No keys, before | After | Keys, before | After |
+|---|---|---|---|---|
+| A lone site's p99 | 38.3, 3.6, 4.1 | 3.7, 5.0, 4.9 | 5.3, 4.3, 4.8 | 3.6, 5.2, 4.3 |
+| A pair's p99 | 6.0, 7.2, 6.1 | 6.5, 7.4, 7.1 | 6.7, 7.9, 7.3 | 7.5, 7.2, 7.0 |
+| A clean stop of the active member | 18, 25, 17 | 11, 118, 17 | 42, 29, 43 | 41, 35, 43 |
+| Catching up from an empty disk | 93, 123, 114 | 95, 116, 90 | 405, 453, 372 | 376, 495, 444 |
+
+A pair's p99 is 1.4 to 1.8 times a lone site's in five of the six, and 2.1 times in one, where 2 is the target. These runs show no cost of a lone site's mirror beyond their own spread, and no gain in a clean stop, since the leader is on the same machine.
+A million keys were not measured again. One attempt, at idle priority on a full machine, timed out in its check of the sums.
+
 ## Races in the tests
 
 - A cut between the members was expected to leave the active one alone. Both time out within one beat of each other, which is all the lead that it has. Either may now go on.
