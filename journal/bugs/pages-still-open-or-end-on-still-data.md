@@ -1,6 +1,6 @@
 # Some pages still open or end while the data stand still
 
-**Open,** in part. Found by the simulator's `--still`, in about one fresh seed of 50 at `d254b763`. [It was one in four](still-data.md) when that sweep was written. None of these has been shown on real processes.
+**Open,** in part. Found by the simulator's `--still`, in about one fresh seed of 50 at `d254b763`. [It was one in four](still-data.md) when that sweep was written. One like `12-still` [has been shown on real processes](../outside-check-of-0.3.0.md#what-broke).
 
 | Plan | Cause | Fix |
 |---|---|---|
