@@ -550,3 +550,32 @@ No promise broke, and Prometheus's values were the oracle's.
 | … central MiB | 57 to 59 | 195 to 212 | 25,395 to 27,330 | 1/428 | 1/50 |
 
 With 100,000 customers Prometheus made only 55 to 62% of its evaluations, and never alerted for 7 of 27 crossings. The fleets are this small because it does not fit a larger one on that machine.
+
+## The third run at the target
+
+**The target of a million customers under ten rules is missed:** no answer was found wrong, but some were late. No size has been shown to keep every promise on many machines.
+
+    safezone-lab testbed plan plan --hosts … --coordinators … --observers … --sites 800 \
+        --scenario target --duration 12m --coordinators-apart 70ms --seed 9417
+
+This is one run of 0.3.0 on [160 machines](../docs/internals/testbed.md) of two cores, with coordinators of eight that seem to have been of a fast kind. 800 sites took 125 million records a second, with TLS and fsync, 20 to 200 ms away, with 1% loss and eight sites away. One customer in 200 was judged, and there were no pairs.
+
+| A million customers, ten keyed rules and a plain one | Calm | Crossings | Storm | Faults |
+|---|--:|--:|--:|--:|
+| messages | 4.7 | 4.8 | 5.4 | 6.4 |
+| bytes | 2,478 | 2,572 | 4,621 | 3,726 |
+| the leader's cores | 1.9 | 2.0 | 2.7 | 2.4 |
+
+| The longest time with no answer, s (target 2) | The plain rule | The keyed rule with no `for` | The nine with a `for` |
+|---|--:|--:|--:|
+| Calm, and crossings | 0 | 0 | 0 |
+| Eight sites are cut off at once | 1.0 | **4.8** | 1.4 |
+| A storm of 10,000 customers | 0 | **2.9** | 0 |
+| One site returns as another leaves | 0 | **4.1** | 0 |
+| The leader is killed | 1.8 | **7.2** | **7.7** |
+| … is paused | 1.7 | 2.0 | 1.9 |
+| … loses power | 1.7 | **2.5** | **3.9** |
+| 80 sites restart, eight at a time | 0 | **5.9** | **2.7** |
+
+**14 answers were late**, by at most 2.7 s, and **31 healthy sites were briefly called missing**. None of 549 incidents was missed or false. The 2,256 cuts that could be checked matched, and 72 could not be.
+Alerts with no `for` took a median of 2.3 s, and at most **3.4 s**. A site took 0.08 cores and at most 661 MiB, and the leader 11.1 GiB.

@@ -1,6 +1,6 @@
 # Where the time goes at the target
 
-The latest table is that of [the third run](where-the-time-goes-after-the-mends.md). This entry has the first two.
+[The third run](where-the-time-goes-after-the-mends.md) has the latest table, and [the later runs](every-site-restarts.md) the latest figures. This entry has the first two.
 
 **The question.** With a million customers under ten rules at 800 sites, what does each phase wait for, and which sites finish last?
 And do [statuses that outlast a takeover](statuses-across-terms.md), which had run with no more than 48 sites, keep every rule answered there?

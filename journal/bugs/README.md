@@ -37,6 +37,7 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [Single keys are late after a failover under packet loss](keys-are-late-after-a-failover-under-loss.md)
 - [A body that ff81bee6 took gets 413](large-body-of-the-last-release-gets-413.md)
 - [Under packet loss, a large fleet has more late changes than the 1% that may be](large-fleets-are-late-under-loss.md)
+- [A restart of hundreds of sites overloads the leader](restarts-of-many-sites-overload-the-leader.md)
 - [On saturated cores with a slow disk, alerts and pages are late](late-on-saturated-cores.md)
 - [A change is late if the leader loses a store that is slow](leader-loses-a-slow-store.md)
 - [A leader whose `POST` alone fails at a webhook is replaced late](leader-whose-posts-fail-is-replaced-late.md)
