@@ -66,10 +66,33 @@ With that, none of 404 changes is late: the median is 1.58 s and the worst 2.23 
 [A lease on one key](validity-of-a-key.md) lasted only one round more, since the book is at one tick. But the sites' later updates wait beside it, decoded. If none of them changes the key's bucket, its proof holds at those ticks too.
 In the story whose storm takes a minute to cut, a calm key had no answer for 43 s of 60, and now always has one. **This was not measured on real processes.** It gains nothing once sites are held, as they are in a storm of a million directives, nor for a key whose statements change.
 
+## On real processes
+
+These are release builds of `01b79d19`, on a quiet machine of 32 cores. No earlier build ran beside them, and no oracle judged the answers.
+
+**800 sites and 30,000 customers under the ten rules** ran once, with windows cut to 20 s, delays and 1% loss. The longest time without an answer was 1.12 s in two takeovers, for a goal of 1.5, and 1.83 s beside a starved leader, for a goal of 5. No healthy site was missing, and a calm site exchanged 1.58 messages a second.
+
+**4,000 stand-in sites with 100,000 customers still do not keep their promises.** These are three runs of `bench-leader --sites 4000 --coordinators 3 --rate 300 --duration 45s`, with the same rules and windows of 10 to 20 s. The leader and etcd's are killed as the fleet's rule crosses. The scenario is not known to be that of [the earlier runs](fewer-probes-and-scans.md#on-real-processes).
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| The alert's delay, in s | 2.5 | 2.0 | 2.3 |
+| The longest silence of any rule, in s | 13.5 | 5.6 | 4.3 |
+| The most sites that a status called missing | 3,998 | 0 | 256 |
+| The stand-ins' own worst lateness, in s | 2.1 | 1.3 | 1.9 |
+
+All three logged sites that were given up. The first three lines of each name the plain rule's cut, and a site that had been silent for 0.7 to 1.3 s. So that is not the lost answer above.
+The stand-ins share 16 threads, and in the two runs that failed they were themselves later than the 1.4 s that a site has. This machine therefore cannot show whether 4,000 real sites would keep the promises.
+
 ## What is left
 
-- **A rolling restart of all 800 sites overloads the leader**, at 20 sites every 8 s. Slow rounds took up to 43 s, and one rule had no status for 153 s. By reading, each restarted site has a hole for a whole window, and judging a key goes through all such sites. That has had no fix.
+- **A rolling restart of all 800 sites overloads the leader**, at 20 sites every 8 s. Slow rounds took up to 43 s, and one rule had no status for 153 s. By reading, each restarted site has a hole for a whole window, and judging a key goes through all such sites. A profile of a later run, 280 sites into the restart, had about 13% of its samples in the book's tallies and 4% in the words of those holes, so that is not the whole cause. It has had no fix. These are the leads:
+  - Each wave opens 8,000 to 30,000 keys of a slow rule. If the round has used up its cheap steps, all sites push those.
+  - A rule with over 50,000 pushed keys briefs no site, and that log's `customer-errors` had over 100,000.
+  - Any change of the round's sites has every bucket judged again, and each site that leaves has every named key tallied.
+  - Once one key asks for the sums of a site with a hole, they are looked up for every key of the slice, on one thread. A change that looks up only the one key passed the stories and the saved plans. Its gain was not measured.
 - **A handover is lost if the missing sites differ as the new leader first hears them all.** The later run's kill fell on the second in which one absent site took the place of another.
 - **A new leader gives a site 1.4 s to be heard**, and 11 busy sites took longer.
+- **On slower hosts, with a quarter of their time stolen, two new leaders never caught up**, and hundreds of sites were missing. That run had `ac4618de`, and cannot tell the hosts from that change. For a site whose every report was too old to be believed, the new log line gives a meaningless time since its last.
 - **After a pause, the quick rule took its ticks one by one**, each 2.3 to 2.8 s late, and had no status for 5.5 s.
 - **[A full site can still page a healthy customer](bugs/full-site-pages-a-healthy-customer.md).** Asking that site to sum the key from its log was not built. A query does that in 1.5 s at a large site, where the time budget has 0.4 s to spare at most, so every such page would be late.
