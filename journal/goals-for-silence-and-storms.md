@@ -69,8 +69,8 @@ The steps are from 18 s of `bench-leader --sites 8000`, with ten customers under
 | Figure | 0.2.0 | Now | Why |
 |---|--:|--:|---|
 | Time with no answer after a failover at the target, s | 12.3 | 7.1, and 70 | The second is on slower hosts that lost a quarter of their time. [That was not told apart from the code](every-site-restarts.md#the-sixth-run) |
-| … for the quick rule in a storm | 3.6 | 10.1, 3.8 | The first had a pair's loss and a site's return in the storm, which 0.2.0's run lacked |
-| Late answers at the target | 31 | 45, 46 | The same, and a stricter checker |
+| … for the quick rule in a storm | 3.6 | 10.1, 3.8 | Not traced. In the first, two pairs lost a member during the storm, and 0.2.0's run had no pairs |
+| Late answers at the target | 31 | 45, 46 | Not traced. Most came as the storm began and ended |
 | The leader's cores at the target, when calm and in a storm | 2.1, 2.8 | 2.2 to 2.4, 3.5 to 3.6 | Other hosts. Not traced |
 | … its memory, GiB | 11.2 | 11.8 | Not traced |
 | The leader's peak in a storm at 800 sites, GiB | 2.6 | 3.9 | It came with a storm that is 5 s shorter. Not traced |
@@ -82,6 +82,6 @@ The steps are from 18 s of `bench-leader --sites 8000`, with ten customers under
 | A million keys recover, and their rule has no status for, s | 5.5 | 7.8 | [Not traced](storms-side-by-side.md#figures) |
 
 The sites' figures are from both releases in turn on the observers' spare cores, once or twice each. Their processor time was the same within 7%.
-The 36 simulated stories of rules for the whole fleet were played again with seed 201, and no row of theirs is worse by 1%.
+The 36 simulated stories of rules for the whole fleet were played again with seed 201, at `72b17b1f` or the fourth run's code, and no row of theirs is worse by 1%.
 
-**Not measured again:** 64 rules for the whole fleet, which did not finish in 10 minutes, the long tail of customers, the other kinds of rule, the leader alone, the costs of each format, edits, Prometheus, and the simulated failovers with keys or thousands of sites. The page of performance names their release.
+**Not measured again:** 64 rules for the whole fleet, which did not finish in 10 minutes, the jumps, the long tail of customers, the other kinds of rule, the leader alone, the costs of each format, edits, Prometheus, and the simulated failovers with keys or thousands of sites. The page of performance names their release.
