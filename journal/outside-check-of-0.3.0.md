@@ -21,8 +21,8 @@ The checks had six shared cores of a machine whose load was 70 to 510, mostly at
 That table is the same at `e57c106d` and for 0.2.0, so the bug is not new. The manual says that failovers change no page. The likely cause is that the store's last words and floors are up to 10 s old.
 The simulator's open plan [`12-still`](bugs/pages-still-open-or-end-on-still-data.md) is of this kind. `returned_site_leaves_with_the_leader` fails in the same way, in 8 of 8 rounds, and in one of them for a rule with no customers too.
 
-**A pair with two bad disks lost 34 acknowledged batches, and reported it.** That was one of the four trials of a lost end in `pairs.py --seed 81`. The listed member's log had been cut short, and its partner ran on a whole copy.
-Both started within 20 ms. After 0.35 s the first was made active alone, before they had met, and the second then put its longer log into `log.set-aside`. The rules were SAFE for about a second, and then UNCERTAIN with `lost_input`.
+**A pair with two bad disks lost about 34 acknowledged batches, and reported it.** That was one of the four trials of a lost end in `pairs.py --seed 81`. The listed member's log had been cut short, and its partner ran on a whole copy.
+Both started within 20 ms. After 0.35 s the first was made active alone, before they had met, and the second then put its longer log into `log.set-aside`. The rules were SAFE for 1.5 s more, and then UNCERTAIN with `lost_input`.
 [The longer log should win](pairs.md#two-bad-disks), but it does so only if the members meet first. The cores were starved, which may have kept them apart. It was seen once.
 
 ## The upgrade
@@ -69,6 +69,13 @@ All had the seed 81. A coordinator logs that it "gets too little processor time"
 
 In those trials of `promises.py`, what failed was deadlines, silences, UNCERTAIN, and pages that came late or were repeated. No judge of acknowledgements, epochs, cuts, leases or old statuses failed.
 
+Some were run once more, with the same seed and build, when the load had fallen to between 25 and 90. That tells starvation from the product, and does not undo the failures above.
+
+| Check | Result |
+|---|---|
+| `every_key.py --down --takeovers`, `partitions`, `distant` | Held |
+| `options-partitions`, which had not run before | **Failed** 5 of 139,056 deadlines and 2 of 2,137 checks of pages, in a run with stalls of up to 0.7 s |
+
 ## Seen, and not traced
 
 - In `options-stragglers` at `e57c106d`, a page opened 6 s after FIRING under `for = "8s"`, and the judge found no last word that explains it. A site had been lost with the leader while the value rose, so it may be the first bug from the other side.
@@ -83,4 +90,4 @@ The first run of `pairs.py` stopped after eight faults, since its loop device st
 ## Not checked
 
 `stories.py`, `aftermaths.py`, `groups.py`, `every_shape.py`, `many_keys.py`, `fleet_failovers.py`, the single cases and `operations.py` were not run on these builds.
-Nothing here had over 24 sites or lost a packet. [The list of promises](../checks/promises.md#not-checked-from-outside) has what no check from outside covers.
+Nothing here had over 30 sites or lost a packet. [The list of promises](../checks/promises.md#not-checked-from-outside) has what no check from outside covers.
