@@ -6,7 +6,7 @@ use std::ops::Range;
 use safezone_protocol::Tick;
 use safezone_zones::Limit;
 
-use super::super::{Alert, DEADLINE_TICKS, ranges};
+use super::super::{Alert, DEADLINE_TICKS, Sight, ranges};
 use super::{Departure, Held, Look, Run, Values};
 use crate::oracle::Truth;
 
@@ -17,8 +17,14 @@ impl Values<'_> {
     /// The sites of which a finding surely lacks something, and those of which it may.
     pub(super) fn lacking(&self, look: &Look) -> [BTreeSet<usize>; 2] {
         let lacks = |held: &Held| !matches!(held, Held::Sight(sight, _) if sight.is_complete());
+        // A site may go on naming a hole that has left the rule's windows.
+        let first = look.tick.saturating_sub(self.case.oracle.rule.span_ticks()) + 1;
+        let lacks_now = |held: &Held| match held {
+            Held::Sight(Sight::AtHand(holes), _) => holes.iter().any(|hole| hole.ticks.end > first),
+            _ => true,
+        };
         let sites = || self.sites(look.run).in_doubt(look).map(|site| (site.number, site.held(look)));
-        let surely = sites().filter(|(_, all)| all.iter().all(lacks)).map(|it| it.0);
+        let surely = sites().filter(|(_, all)| all.iter().all(lacks_now)).map(|it| it.0);
         let perhaps = sites().filter(|(_, all)| all.iter().any(lacks)).map(|it| it.0);
         [surely.collect(), perhaps.collect()]
     }
