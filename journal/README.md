@@ -147,6 +147,7 @@ Older entries use the names that the code had then:
 | [where the time goes](where-the-time-goes.md), [and after the mends](where-the-time-goes-after-the-mends.md) | Each phase of the run at the target beside its limit, what it waits for, and what stands in the way |
 | [the goals for silence and storms](goals-for-silence-and-storms.md) | Each goal's figure, roofline and obstacle, and what is worse than in 0.2.0 |
 | [every site restarts](every-site-restarts.md) | The run at the target with pairs and a restart of all 800 sites, and its messages by kind |
+| [where 0.3.0 stands](where-0.3.0-stands.md) | What was met and missed, what was run on the last code, and what to do next |
 | [rounds that fall behind](late-rounds.md) | Why keyed rules had no status under loss and with sites away, and how a late round catches up |
 | [holding the sites](holding-the-sites.md) | Why a leader that was behind never caught up, and what an overloaded round costs now |
 
