@@ -74,4 +74,4 @@ The restarts began on a leader that was already behind, and three slow rules had
 Its report up to 805 s has 46 late answers, by up to 11.6 s, and 12 wrong ones. Eleven of those are silences that outlasted their deadline by over a lease. The twelfth is again a page that was held for a healthy site that had been called missing, and was not traced.
 **The answers during the restarts have no verdict** in either run, since those reports were stopped after about 10 minutes.
 
-**Not run:** the commits after `89b6f889`, a slower restart of every site, and any run twice on the same hosts. The three runs and their reports took about 335 core-hours.
+**Not run:** the commits after `89b6f889`, a slower restart of every site, and any run twice on the same hosts. The three runs and their reports took 333 core-hours.

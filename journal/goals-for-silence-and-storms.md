@@ -83,5 +83,6 @@ The steps are from 18 s of `bench-leader --sites 8000`, with ten customers under
 
 The sites' figures are from both releases in turn on the observers' spare cores, once or twice each. Their processor time was the same within 7%.
 The 36 simulated stories of rules for the whole fleet were played again with seed 201, at `72b17b1f` or the fourth run's code, and no row of theirs is worse by 1%.
+Neither are the two rows for 100,000 customers, at `89b6f889` with seed 73511.
 
-**Not measured again:** 64 rules for the whole fleet, which did not finish in 10 minutes, the jumps, the long tail of customers, the other kinds of rule, the leader alone, the costs of each format, edits, Prometheus, and the simulated failovers with keys or thousands of sites. The page of performance names their release.
+**Not measured again:** 64 rules for the whole fleet, which did not finish in 10 minutes, the jumps, the long tail of a million customers, 10,000 customers, the other kinds of rule, the leader alone, the costs of each format, edits, Prometheus, and the simulated failovers with keys or thousands of sites. The page of performance names their release.
