@@ -9,7 +9,7 @@ A run at the target on those mends then showed the causes, and `ac4618de` mends 
 
 **A site's first answer to a new leader can be too old to be believed.** That answer has the start of all ten streams, and a busy site takes over half a second to make it. A report that is over 700 ms old, from a process that the leader has yet to hear, was dropped with all its bytes.
 A probe repeats a short chunk, which mended the slow rules' streams. The quick rule's chunk is longer, so it showed as a gap, and a leader whose line seems slow waits 700 ms before it asks for a gap again. The site's 1.4 s ran on meanwhile.
-In the later run's step log, 205 sites stood still like this for 0.7 s, answered a probe, and delivered only after 268 requests to send again. The log does not name the dropped reports, so that first link is inferred from their times.
+In the later run's step log, 205 sites stood still like this for 0.7 s, answered a probe, and delivered only after 268 further orders. The log does not name the dropped reports, so that first link is inferred from their times.
 
 **A stream that began anew was late from the start of the round.** A slow round can be seconds old, so the site was given up in the same step. The new log line showed this in calm stretches too: "has waited 3484 ms for it. Its last report came 4 ms ago. Bytes: 0 received". Why those streams began anew was not traced.
 
