@@ -1,7 +1,7 @@
 //! Which sites a round lacks, since when, and how much of each window.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use itertools::izip;
 use safezone_rules::{Rule, Window};
@@ -9,7 +9,7 @@ use safezone_rules::{Rule, Window};
 use super::last_words::LastWords;
 use crate::monitor::parts::alone::{Alone, CountOver};
 use crate::monitor::parts::evidence::fires_on_silence;
-use crate::monitor::parts::rows::{KeyId, Rows};
+use crate::monitor::parts::rows::KeyId;
 use crate::monitor::parts::{LastWord, memory_ticks};
 use crate::monitor::scope::Scope;
 use crate::store::{JudgedWithout, Lack};
@@ -128,6 +128,8 @@ pub(super) struct Young {
     pub lacks_metric: Vec<bool>,
 }
 
+type PartOf<'a> = dyn Fn(SiteId, KeyId) -> Option<Vec<i128>> + Sync + 'a;
+
 /// What one round lacks, for all its keys.
 pub(in crate::monitor) struct Lacks<'a> {
     pub tick: Tick,
@@ -147,9 +149,9 @@ pub(in crate::monitor) struct Lacks<'a> {
     pub(super) dropped: Vec<SiteId>,
     /// The last words of the missing sites that would not have forgotten their silent keys yet.
     remembering: Vec<&'a LastWord>,
-    /// The sites in the round, in order, each with its own sums once they have been asked for.
-    parts: Vec<(SiteId, OnceLock<Rows>)>,
-    part_of: &'a (dyn Fn(SiteId) -> Rows + Sync),
+    /// The sites in the round, in order.
+    at_hand: Vec<SiteId>,
+    part_of: &'a PartOf<'a>,
 }
 
 impl<'a> Lacks<'a> {
@@ -158,16 +160,17 @@ impl<'a> Lacks<'a> {
     }
 
     pub fn at_hand(&self) -> impl Iterator<Item = SiteId> {
-        self.parts.iter().map(|(site, _)| *site)
+        self.at_hand.iter().copied()
     }
 
     pub fn is_at_hand(&self, site: SiteId) -> bool {
-        self.parts.binary_search_by_key(&site, |(site, _)| *site).is_ok()
+        self.at_hand.binary_search(&site).is_ok()
     }
 
-    pub fn part(&self, site: SiteId, key: KeyId) -> Option<&[i128]> {
-        let nth = self.parts.binary_search_by_key(&site, |(site, _)| *site).ok()?;
-        self.parts[nth].1.get_or_init(|| (self.part_of)(site)).get(key)
+    /// A site's own sums of a key. They are looked up each time: few keys need them, and after a rolling restart those ask
+    /// every site.
+    pub fn part(&self, site: SiteId, key: KeyId) -> Option<Vec<i128>> {
+        self.is_at_hand(site).then(|| (self.part_of)(site, key))?
     }
 
     pub(super) fn young(&self, run: Run) -> Option<&Young> {
@@ -280,7 +283,7 @@ impl Absences {
         (rule, scope, tick): (&Rule, &Scope, Tick),
         at_hand: &[SiteId],
         gaps: &BTreeMap<SiteId, Gaps>,
-        part_of: &'a (dyn Fn(SiteId) -> Rows + Sync),
+        part_of: &'a PartOf<'a>,
     ) -> Lacks<'a> {
         let absent = |(&site, absence): (&SiteId, &'a Absence)| {
             let is_missing = at_hand.binary_search(&site).is_err();
@@ -331,7 +334,7 @@ impl Absences {
             young: young(rule, tick, at_hand, gaps),
             dropped: self.by_site.iter().filter(|(_, it)| it.is_dropped).map(|(site, _)| *site).collect(),
             remembering: scope.missing.iter().filter_map(remembering).collect(),
-            parts: at_hand.iter().map(|site| (*site, OnceLock::new())).collect(),
+            at_hand: at_hand.to_vec(),
             part_of,
         }
     }

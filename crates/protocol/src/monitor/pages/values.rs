@@ -106,7 +106,7 @@ impl<'a> Values<'a> {
 
     fn sums_without(&self, except: &[SiteId]) -> Vec<i128> {
         let parts = except.iter().filter_map(|site| self.lacks.part(*site, self.key));
-        let mut sums = parts.fold(self.sums.to_vec(), |sums, part| difference(&sums, part));
+        let mut sums = parts.fold(self.sums.to_vec(), |sums, part| difference(&sums, &part));
         if self.rule.is_distinct() && sums != self.sums {
             let others = self.lacks.at_hand().filter(|it| !except.contains(it) && !self.is_crowded(*it));
             recount(&mut sums, self.sums, (self.lacks.count_over)(self.key, &Vec::from_iter(others)));
@@ -125,7 +125,7 @@ impl<'a> Values<'a> {
             it.holes_ended.is_some_and(|tick| self.tick() >= tick + lease)
                 && !it.counts_in(Run::Status)
                 && it.weights(self.run, false).iter().all(|part| *part < 1.0)
-                && self.lacks.part(it.site, self.key).is_some_and(|own| has_records_enough(self.rule, own))
+                && self.lacks.part(it.site, self.key).is_some_and(|own| has_records_enough(self.rule, &own))
         };
         self.absent().filter(speaks_for_itself).map(|it| it.site).collect()
     }
@@ -222,7 +222,7 @@ impl<'a> Values<'a> {
     fn even_out(&self, sums: &mut Vec<i128>, except: &[SiteId], returned: &[SiteId]) {
         let all = self.absent().take_while(|_| !returned.is_empty() || !self.rule.windows.iter().all_equal());
         for absent in all.filter(|it| !is_in(except, it) && (is_in(returned, it) || self.is_evened(it))) {
-            let Some(own) = self.lacks.part(absent.site, self.key) else { continue };
+            let Some(own) = &self.lacks.part(absent.site, self.key) else { continue };
             let uncovered = absent.weights(self.run, absent.has_run_out);
             if uncovered.iter().any(|part| *part >= 1.0) {
                 *sums = difference(sums, own);
@@ -263,7 +263,7 @@ impl<'a> Values<'a> {
 
     fn others(&self) -> Others {
         let at_hand = self.absent().filter_map(|it| self.lacks.part(it.site, self.key));
-        let now = difference(self.sums, &add_up(self.sums.len(), at_hand));
+        let now = at_hand.fold(self.sums.to_vec(), |sums, part| difference(&sums, &part));
         // A site at hand is taken for a part of every total. It may have been away, so a negative one is not taken out.
         let since = |it: &Absent<'_>| if self.lacks.is_at_hand(it.site) { Tick(u64::MAX) } else { it.left };
         let part = |it: &Absent<'_>| Some((since(it), it.word?.part_of_totals(self.key)?.to_vec()));

@@ -226,8 +226,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             recounter.as_ref()?.value_over(tick, (slot, prover.key(slot)), sites)
         };
         let rule = &**subject.names.rule();
-        let part_of =
-            |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
+        let part_of = |site, key| prover.part_of(basis.cut.as_ref()?, site, key);
         let mut lacks = absences.lacks((rule, scope, round.tick), &at_hand, &gaps, &part_of);
         (lacks.alone, lacks.count_over) = (alone, &count_over);
         for (slot, _) in round.findings.iter().filter(|_| rule.has_own_limits()) {
