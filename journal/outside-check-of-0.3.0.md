@@ -4,7 +4,7 @@ A tester who wrote none of the product listed [its promises](../checks/promises.
 `handovers.py` tries takeovers beside absent sites, and a lone site that becomes a pair. `newcomers.py` tries the upgrade from 0.2.0, and the secret of distinct counts.
 
 The results are of the release build of `89b6f889`, unless they name `e57c106d`, which was a development build. No later commit was checked.
-The checks had six shared cores of a machine whose load was 70 to 510, mostly at the lowest priority. **So they show which answers were right, and say little about deadlines.**
+The checks had six shared cores of a machine whose load was 70 to 510, mostly at the lowest priority. **So the first runs show which answers were right, and say little about deadlines.** Most that failed were run once more on a quieter machine.
 
 ## What broke
 
@@ -69,12 +69,17 @@ All had the seed 81. A coordinator logs that it "gets too little processor time"
 
 In those trials of `promises.py`, what failed was deadlines, silences, UNCERTAIN, and pages that came late or were repeated. No judge of acknowledgements, epochs, cuts, leases or old statuses failed.
 
-Some were run once more, with the same seed and build, when the load had fallen to between 25 and 90. That tells starvation from the product, and does not undo the failures above.
+Some were run once more, with the same seed and build, when the load had fallen to between 5 and 90. That tells starvation from the product, and does not undo the failures above.
 
 | Check | Result |
 |---|---|
-| `every_key.py --down --takeovers`, `partitions`, `distant` | Held |
-| `options-partitions`, which had not run before | **Failed** 5 of 139,056 deadlines and 2 of 2,137 checks of pages, in a run with stalls of up to 0.7 s |
+| `every_key.py --down --takeovers`, `week.py` with 62 incidents | Held |
+| `failovers`, `stragglers`, `ambushes`, `clocks`, `maintenance`, `duplicates`, `partitions`, `distant` | Held. No falsehoods were planted in these |
+| `pairs.py`, with only the 16 trials of the kinds that had been late or had lost batches | Held. The slowest crossing took 1.33 s. The loss did not come again, and is not mended |
+| `lone-short` | **Failed** again, with no stall: just after a wiped store, a rule was FIRING with no incident. So that is the product's doing. No page was late, and it was not traced |
+| `options-partitions`, which had not run before | **Failed** 5 of 139,056 deadlines and 2 of 2,137 checks of pages, in a run with stalls of up to 0.7 s. It was starved too |
+
+`options-failovers` and `options-stragglers` have had no run with enough processor time.
 
 ## Seen, and not traced
 
