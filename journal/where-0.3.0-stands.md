@@ -35,6 +35,8 @@ The whole suite and both black-box checks passed at `01b79d19`, in a fresh clone
 Of the review's 232 scripts, 230 are closed at `89b6f889`. One of those first failed to start, since the shorter manual had renamed a heading that it reads, and the heading is back.
 The other two are the cases of `restore_resolves_a_firing_page`, which [fail by design](generations.md). Their mended copy was not run again.
 
+[The outside check](outside-check-of-0.3.0.md) of that build found the upgrade from 0.2.0 clean. Many of its trials failed on starved cores, and most of those held on one quieter run. `lone-short` failed both times: after a wiped store, a rule was FIRING for up to 2.6 s before its incident opened.
+
 Most of the checker's changes in [its second reading](checker-after-the-merge.md) have had no second reader themselves. Four changes of wording in statuses and pages (`98eb0467`) have no test.
 
 ## What to do next
