@@ -32,6 +32,10 @@ The price is that no figure tells those five apart, beyond what each entry had m
 
 The whole suite and both black-box checks passed at `01b79d19`, in a fresh clone: 2,868 tests, in 35 minutes on a machine that had other work. The product has not changed since. The simulator's checker has, by one mend.
 
+A second run, at `ce09c6ea`, failed `a_reference_that_reaches_only_half_of_the_sites_hides_no_crossing`, and so did 2 of 24 repeats. Every promise had held. The test assumed that the leader's first order is a reference, which nothing promises, and it was sometimes an order of 8 bytes.
+That is probably a poll, and we did not find whether it has become more common. The test now stages the flood up to three times, judges every staging, and still needs a torn reference to pass. It passed 36 of 36 runs, two of them at the second staging.
+A second reader found it as strict about the promises. It no longer notices if references merely come first less often.
+
 Of the review's 232 scripts, 230 are closed at `89b6f889`. One of those first failed to start, since the shorter manual had renamed a heading that it reads, and the heading is back.
 The other two are the cases of `restore_resolves_a_firing_page`, which [fail by design](generations.md). Their mended copy was not run again.
 

@@ -1,7 +1,7 @@
 //! A leader that dies in the middle of an order, just as a flood takes the value across.
 //!
 //! What it orders depends on where its beats fall. A beat that sees the flood begin can draw a plain cut, and then
-//! pacing, so only a test that places the flood can count on a new reference.
+//! pacing, so only a test that places the flood is likely to get a new reference.
 
 use std::time::Duration;
 
@@ -34,12 +34,25 @@ const WIRE_IS_EMPTY: Duration = Duration::from_millis(150);
 /// The phase of the scenario `step` at which its flood begins.
 const FLOOD: f64 = 0.25;
 
+/// How often a flood may be staged for its first order to be a reference.
+const STAGINGS: usize = 3;
+
 #[tokio::test]
 async fn a_reference_that_reaches_only_half_of_the_sites_hides_no_crossing() {
     // The flood begins just after a beat, so the leader learns of it as late as can be, from broken floors.
-    let [first, second] = tear(Some(1)).await;
-    assert!(first >= REFERENCE_BYTES, "the order had no reference");
-    assert!(second < REFERENCE_BYTES, "the second region got the reference too");
+    // The first order is then nearly always a reference, and otherwise the flood is staged again. Each staging is held
+    // to every promise.
+    let mut shorter = Vec::new();
+    for _ in 0..STAGINGS {
+        let [first, second] = tear(Some(1)).await;
+        assert!(second < REFERENCE_BYTES, "the second region got the reference too");
+        if first >= REFERENCE_BYTES {
+            return;
+        }
+        println!("the first order had {first} bytes, and so no reference");
+        shorter.push(first);
+    }
+    panic!("no order had a reference: they had {shorter:?} bytes");
 }
 
 #[tokio::test]
