@@ -69,6 +69,13 @@ value = "count()"
 by = ["customer"]
 below = 10
 """
+DISTINCT = """
+[[rule]]
+name = "many-customers"
+value = "distinct(customer)"
+window = "1h"
+above = 1
+"""
 TABLE = "customer,limit,owner\nacme,0.5,edge\n"
 RECORDS = '{"status": 500, "customer": "acme"}\n' * 6 + '{"status": 200, "customer": "bolt"}\n' * 4
 
@@ -100,17 +107,19 @@ class Webhook(BaseHTTPRequestHandler):
         self.end_headers()
 
 
-def add_team(binary: str, folder: Path, url: str) -> None:
+def add_team(binary: str, folder: Path, url: str, *, has_distinct: bool) -> None:
     """Adds a table, a row of its own, and a namespace that uses them."""
     (folder / "customers.csv").write_text(TABLE)
     subprocess.run([binary, "tables", "apply", "customers", folder / "customers.csv", "--url", url], check=True)
     row, headers = json.dumps({"limit": 0.25, "owner": "core"}).encode(), {"Content-Type": "application/json"}
     get(urllib.request.Request(f"{url}/v1/tables/customers/rows/bolt", row, headers, method="PUT"))
-    (folder / "team.toml").write_text(TEAM)
+    (folder / "team.toml").write_text(TEAM + (DISTINCT if has_distinct else ""))
     subprocess.run([binary, "rules", "apply", folder / "team.toml", "--namespace", "team", "--url", url], check=True)
 
 
-def tell_story(binary: str, folder: Path, stack: ExitStack, *, has_groups: bool, has_tables: bool) -> dict[str, Any]:
+def tell_story(
+    binary: str, folder: Path, stack: ExitStack, *, has_groups: bool, has_tables: bool, has_distinct: bool
+) -> dict[str, Any]:
     """Edits the rules, has them fire, and has a site be missing for a while. Then kills every node."""
     wait_until((folder / "cluster.json").exists)
     nodes = {node["name"]: node for node in json.loads((folder / "cluster.json").read_text())["processes"]}
@@ -134,7 +143,7 @@ def tell_story(binary: str, folder: Path, stack: ExitStack, *, has_groups: bool,
     if has_groups:
         subprocess.run([binary, "sites", "label", "site-0", "region=eu", "--url", url], check=True)
     if has_tables:
-        add_team(binary, folder, url)
+        add_team(binary, folder, url, has_distinct=has_distinct)
     time.sleep(3)
     headers = {"Content-Type": "application/x-ndjson", "Idempotency-Key": "fixture"}
     receipts = [
@@ -185,6 +194,7 @@ def main() -> None:
     parser.add_argument("archive", type=Path)
     parser.add_argument("--no-groups", action="store_true", help="for a release without groups, labels and totals")
     parser.add_argument("--no-tables", action="store_true", help="for one without tables, namespaces and incidents")
+    parser.add_argument("--no-distinct", action="store_true", help="for one without distinct counts")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
@@ -192,8 +202,10 @@ def main() -> None:
         argv = [options.binary, "local", "--config", folder / "first.toml", "--dir", folder, "--sites", "2"]
         with subprocess.Popen(argv) as fleet, ExitStack() as stack:
             stack.callback(fleet.terminate)
-            has_groups, has_tables = not options.no_groups, not options.no_tables
-            story = tell_story(options.binary, folder, stack, has_groups=has_groups, has_tables=has_tables)
+            has_groups, has_tables, has_distinct = not options.no_groups, not options.no_tables, not options.no_distinct
+            story = tell_story(
+                options.binary, folder, stack, has_groups=has_groups, has_tables=has_tables, has_distinct=has_distinct
+            )
         (folder / "story.json").write_text(json.dumps(story, indent=1))
         with tarfile.open(options.archive, "w:gz") as archive:
             for part in ("story.json", "coordinator-0", "site-0", "site-1"):

@@ -25,7 +25,8 @@ from typing import Any, ClassVar
 
 SITES = 5
 # A store knows a receiver by its URL. No other test uses this address, so the one that opens the archive can have it.
-WEBHOOK = ("127.22.27.29", 9095)
+# Each release's archive needs another.
+WEBHOOK = ("127.22.27.30", 9095)
 FIELDS = """\
 window = "1h"
 fields = { errors.type = "number", customer.type = "string" }

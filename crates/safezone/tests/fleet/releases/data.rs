@@ -110,11 +110,20 @@ async fn the_first_tables_and_the_third_format_of_checkpoints_open_whole() {
 }
 
 #[tokio::test]
-async fn the_last_releases_store_tables_logs_and_checkpoints_open_whole() {
+async fn the_store_tables_logs_and_checkpoints_of_0_2_0_open_whole() {
     open_with_tables("b222729a").await;
 }
 
-async fn open_with_tables(commit: &str) {
+#[tokio::test]
+async fn the_generation_cells_and_distinct_counts_of_0_3_0_open_whole() {
+    let cluster = open_with_tables("a8ed07c0").await;
+    assert_eq!(
+        answer(&cluster, "/v1/rules/many-customers", |it| it["status"] == "FIRING").await["value"],
+        2.0
+    );
+}
+
+async fn open_with_tables(commit: &str) -> Cluster {
     let cluster = open_with_groups(commit).await;
     for (rule, key, value) in [("own-limits", "acme", 1.0), ("quiet-customers", "bolt", 8.0)] {
         let path = format!("/v1/rules/{rule}/group?customer={key}");
@@ -127,4 +136,5 @@ async fn open_with_tables(commit: &str) {
     };
     let open = answer(&cluster, "/v1/incidents?state=open", |_| true).await;
     assert_eq!(identities(&open), identities(&story(&cluster)));
+    cluster
 }

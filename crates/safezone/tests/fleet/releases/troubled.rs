@@ -1,4 +1,4 @@
-//! Opens the archive that `scripts/write-troubled-fixture.py` made, in which three of five sites stay dead.
+//! Opens the archives that `scripts/write-troubled-fixture.py` made, in which three of five sites stay dead.
 #![cfg(target_os = "linux")]
 
 use std::collections::BTreeSet;
@@ -14,9 +14,6 @@ use super::data::{start_on, story, unpack};
 use crate::harness::BINARY;
 use crate::pages::chain::PATIENCE;
 
-/// The one address at which the stored webhook is found.
-const WEBHOOK: &str = "127.22.27.29:9095";
-
 fn ids(incidents: &Value) -> BTreeSet<String> {
     incidents.as_array().unwrap().iter().map(|it| it["id"].to_string()).collect()
 }
@@ -29,13 +26,23 @@ fn paged(pages: &[Value], state: &str) -> BTreeSet<String> {
 
 #[tokio::test]
 async fn open_held_kept_and_withheld_pages_stay_so_and_those_that_waited_are_delivered() {
+    open("b222729a-troubled", "127.22.27.29:9095").await;
+}
+
+#[tokio::test]
+async fn the_pages_and_sources_of_0_3_0_do_likewise() {
+    open("a8ed07c0-troubled", "127.22.27.30:9095").await;
+}
+
+/// The stored webhook is found only at the `address` that it had when the archive was written.
+async fn open(archive: &str, address: &str) {
     let received = Arc::new(Mutex::new(Vec::<Value>::new()));
     let log = Arc::clone(&received);
     let webhook = Router::new().fallback(async move |Json(page): Json<Value>| log.lock().unwrap().push(page));
-    tokio::spawn(axum::serve(TcpListener::bind(WEBHOOK).await.unwrap(), webhook).into_future());
+    tokio::spawn(axum::serve(TcpListener::bind(address).await.unwrap(), webhook).into_future());
     let spec = Spec::new(BINARY, "rule = [{ name = 'unused', value = 'count()', above = 1 }]", 5);
-    let coordinator_flags = vec!["--webhook".into(), format!("http://{WEBHOOK}")];
-    let mut cluster = unpack("b222729a-troubled", Spec { coordinator_flags, ..spec });
+    let coordinator_flags = vec!["--webhook".into(), format!("http://{address}")];
+    let mut cluster = unpack(archive, Spec { coordinator_flags, ..spec });
     let story = story(&cluster);
     start_on(&mut cluster, &story, &[Node::Site(0), Node::Site(4), Node::Coordinator(0)]);
 
