@@ -90,6 +90,7 @@ fn join(file: &Arc<RuleSet>, appendix: &str, mut outgoing: Vec<Outgoing>) -> Opt
     for Outgoing { source, until, .. } in &outgoing {
         for rule in file::compile_over(source, &fields, |name| until.contains_key(name), &mut requirements)? {
             let place = *places.get(&rule.name)?;
+            let rule = rule.paging_as(&rules[place]);
             let incoming = std::mem::replace(&mut rules[place], rule);
             rules.push(Rule { is_incoming: true, ..incoming });
         }
@@ -165,6 +166,10 @@ impl RuleSet {
             if rule.key_with_other_decimals_than(old).is_some() {
                 continue;
             }
+            // A version that has paged nobody must not begin to, by a limit that the same edit takes away.
+            if old.is_shadow && !rule.is_shadow && !rule.has_limits_of(old) {
+                continue;
+            }
             let (nth, planned) = planned.get(&rule.name).copied().unwrap_or((outgoing.len() - 1, u64::MAX));
             let has_past = follows_from_sums(rule, old) || file.is_logged(rule, &outgoing[nth].fields);
             let fill_ticks = if has_past { 0 } else { rule.span_ticks().min(MAX_FILL_TICKS) };
@@ -207,6 +212,31 @@ impl RuleSet {
 }
 
 impl Rule {
+    /// This outgoing version, with what the `incoming` one says of pages. Those settings need no past, so they do not wait.
+    fn paging_as(mut self, incoming: &Self) -> Self {
+        if self.is_shadow != incoming.is_shadow {
+            self.is_shadow = incoming.is_shadow;
+            self.fingerprint = file::fingerprint(&self);
+        }
+        (self.uncertain_for_ms, self.unseen_for_ms) = (incoming.uncertain_for_ms, incoming.unseen_for_ms);
+        self.resolve_on_partial = incoming.resolve_on_partial;
+        // Templates name the group's labels and the cells of its row.
+        let table = |rule: &Self| rule.table.as_ref().map(|used| used.name.clone());
+        if self.by_names == incoming.by_names && table(&self) == table(incoming) {
+            (self.labels, self.annotations) = (incoming.labels.clone(), incoming.annotations.clone());
+        }
+        self
+    }
+
+    /// Whether it takes as much to fire as under an `old` version.
+    fn has_limits_of(&self, old: &Self) -> bool {
+        let limits = |rule: &Self| {
+            let table = rule.table.as_ref().map(|used| (used.name.clone(), used.limit.clone()));
+            (rule.condition.limit, rule.condition.min_records, rule.for_ms, table)
+        };
+        limits(self) == limits(old)
+    }
+
     /// Whether a record may have another key under it than under an `old` version with the same `by`.
     pub fn has_other_keys_than(&self, old: &Self) -> bool {
         self.is_keyed()

@@ -73,6 +73,7 @@ fn commit(keys: &[u64], after: Epoch, phase: Phase) -> Commit {
             value,
             is_shadow: false,
             storm: None,
+            awaits_storm: false,
         });
         let change = Change {
             epoch: Epoch(epoch),

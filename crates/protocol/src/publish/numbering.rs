@@ -21,20 +21,30 @@ impl Numbering {
         for changes in commit.changes.chunk_by_mut(|a, b| a.rule == b.rule) {
             let (known, storms) = self.0.entry(changes[0].rule.clone()).or_default();
             let rule = rules.rules().iter().find(|rule| rule.name == changes[0].rule);
-            let lacking = changes.iter_mut().filter(|it| it.incident.is_some_and(|it| !it.is_numbered()));
+            let lacking = changes.iter_mut().filter(|it| it.incident.is_some_and(Incident::is_incomplete));
             // With the digests at hand, the processor looks several up at once.
             let lacking = Vec::from_iter(lacking.map(|change| (change.group.digest(), change)));
             std::hint::black_box(lacking.iter().filter(|(group, _)| known.contains_key(group)).count());
             for (group, change) in lacking {
                 let Some(incident) = change.incident else { continue };
                 let found = change.status.decision();
-                let incident = recall(known.get(&group), incident).unwrap_or_else(|| {
+                let earlier = recall(known.get(&group), incident);
+                let incident = earlier.filter(|it| it.is_shadow == incident.is_shadow).unwrap_or_else(|| {
                     let pages = rule.zip(found).filter(|_| incident.is_live() && !incident.is_shadow);
                     let storm = pages.and_then(|(rule, found)| {
                         storms.forget_ended(|other| other != group && known.contains_key(&other));
-                        storms.take(group, incident.started_at_unix_ms, (rule, found, fleet))
+                        let paged_ms = if incident.awaits_storm {
+                            found.cut.tick.end_ms()
+                        } else {
+                            incident.started_at_unix_ms
+                        };
+                        storms.take(group, paged_ms, (rule, found, fleet))
                     });
-                    Incident { id: change.epoch, value: found.and_then(|it| it.value), storm, ..incident }
+                    // One that leaves the shadow keeps the id and the value that it opened with.
+                    let opened = earlier.or(Some(incident).filter(|it| it.is_numbered()));
+                    let (id, value) =
+                        opened.map_or((change.epoch, found.and_then(|it| it.value)), |it| (it.id, it.value));
+                    Incident { id, value, storm, awaits_storm: false, ..incident }
                 });
                 change.incident = Some(incident);
                 _ = if incident.is_live() { known.insert(group, incident) } else { known.remove(&group) };
@@ -46,7 +56,7 @@ impl Numbering {
             // In a storm, the states are in the order of the changes.
             let own = changes.next_if(|it| Arc::ptr_eq(&it.group.0, &alert.group.0) && it.rule == alert.rule);
             let incident = state.as_mut().and_then(|state| state.incident.as_mut());
-            if let Some(incident) = incident.filter(|it| !it.is_numbered()) {
+            if let Some(incident) = incident.filter(|it| it.is_incomplete()) {
                 let known = || self.0.get(&alert.rule)?.0.get(&alert.group.digest());
                 let own = recall(own.and_then(|it| it.incident.as_ref()), *incident);
                 *incident = own.or_else(|| recall(known(), *incident)).unwrap_or(*incident);
@@ -69,5 +79,5 @@ impl Numbering {
 
 fn recall(known: Option<&Incident>, incident: Incident) -> Option<Incident> {
     let known = known.filter(|it| it.started_at_unix_ms == incident.started_at_unix_ms)?;
-    Some(Incident { id: known.id, value: known.value, storm: known.storm, ..incident })
+    Some(Incident { phase: incident.phase, ..*known })
 }

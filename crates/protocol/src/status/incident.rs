@@ -19,13 +19,16 @@ pub struct Incident {
     /// The value in the change that opened it. It gets this together with its id.
     #[serde(default)]
     pub value: Option<f64>,
-    /// Whether its rule has been a shadow rule ever since it opened, so that it has no page. A replica may read a change
+    /// Whether it has been found failing only under a shadow rule, so that it has no page. A replica may read a change
     /// long after the rule was edited, and so cannot go by the rule.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_shadow: bool,
-    /// The storm that it opened in, if any. It gets this together with its id.
+    /// The storm that its page opened in, if any. It gets this together with its id, or as it leaves the shadow.
     #[serde(skip)]
     pub storm: Option<Storm>,
+    /// Whether it has left the shadow, and has yet to be given its storm. No stored change has this.
+    #[serde(skip)]
+    pub awaits_storm: bool,
 }
 
 /// Incidents of one rule that opened in quick succession, and that on-call may be told of together. No status depends on it.
@@ -62,12 +65,25 @@ impl Incident {
     /// One that opens on the cut at `tick`.
     pub fn opening_at(tick: Tick) -> Self {
         let (id, started_at_unix_ms) = (Epoch::default(), tick.end_ms());
-        Self { id, started_at_unix_ms, phase: Phase::Open, value: None, is_shadow: false, storm: None }
+        Self {
+            id,
+            started_at_unix_ms,
+            phase: Phase::Open,
+            value: None,
+            is_shadow: false,
+            storm: None,
+            awaits_storm: false,
+        }
     }
 
     /// Whether it has its id. It gets that as its first change is sent to the store, so it has one in every stored change.
     pub fn is_numbered(self) -> bool {
         self.id != Epoch::default()
+    }
+
+    /// Whether it lacks something that it gets on its way to the store.
+    pub(crate) fn is_incomplete(self) -> bool {
+        !self.is_numbered() || self.awaits_storm
     }
 
     /// Whether its page is open.

@@ -184,7 +184,6 @@ impl AlertState {
         let [opens_alike, ends_alike] =
             [is_same(0, self.fingerprint >> 32), is_same(1, self.fingerprint & 0xffff_ffff)];
         state.change_tracks(|track| {
-            track.incident.iter_mut().for_each(|it| it.is_shadow &= rule.is_shadow);
             if !opens_alike {
                 (track.opening, track.verdicts.unconfirmed_since) = Default::default();
             }

@@ -19,6 +19,7 @@ use self::fields::FieldEntry;
 use self::forms::{OtherForm, Visible};
 pub use self::freshness::{DurationField, Freshness};
 pub(crate) use self::query::{compile_query, usual_window};
+pub(crate) use self::rules::fingerprint;
 use self::rules::{RuleEntry, Rules};
 pub use self::sources::SourcePolicy;
 use crate::compile::Dialect;

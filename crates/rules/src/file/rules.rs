@@ -328,7 +328,7 @@ fn remember_keys_until_due(rule: &mut Rule, lease_ms: u64) {
 
 /// Hashes everything that a rule's status depends on. A setting at its default adds nothing, so that a
 /// release with a new setting keeps the fingerprints of the rules that do not use it.
-fn fingerprint(rule: &Rule) -> u64 {
+pub(crate) fn fingerprint(rule: &Rule) -> u64 {
     let Rule { name, window_ticks, condition, windows, by_names, .. } = rule;
     let plain = Window { ticks: *window_ticks, offset_ticks: 0, step_ticks: 1 };
     let options = [

@@ -195,7 +195,7 @@ fn read_alert(stored: schema::Alert) -> (AlertId, Option<AlertState>) {
 }
 
 impl From<Incident> for schema::Incident {
-    fn from(Incident { id, started_at_unix_ms, phase, value, is_shadow, storm }: Incident) -> Self {
+    fn from(Incident { id, started_at_unix_ms, phase, value, is_shadow, storm, .. }: Incident) -> Self {
         let phase = match phase {
             Phase::Open => schema::Phase::Open,
             Phase::Held => schema::Phase::Held,
@@ -228,6 +228,7 @@ impl From<schema::Incident> for Incident {
             phase,
             value: stored.value,
             is_shadow: stored.is_shadow,
+            awaits_storm: false,
             storm: stored
                 .storm_since_unix_s
                 .map(|since_unix_s| Storm { since_unix_s, site: stored.storm_site.map(SiteId) }),

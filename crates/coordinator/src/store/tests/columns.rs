@@ -20,6 +20,7 @@ fn storm(variety: Option<u64>) -> Commit {
         let (group, value) = (Group(labels.collect()), (!differs("value")).then(|| dice("value") as f64));
         let incident = (!differs("incident")).then(|| Incident {
             is_shadow: differs("shadow"),
+            awaits_storm: false,
             storm: differs("storm").then(|| safezone_protocol::Storm {
                 since_unix_s: 9,
                 site: differs("site").then_some(SiteId(0)),

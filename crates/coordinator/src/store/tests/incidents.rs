@@ -31,6 +31,7 @@ fn reach(after: u64, customers: Range<u64>, opened: u64, phase: Phase) -> Commit
             value: Some(0.5),
             is_shadow: false,
             storm: None,
+            awaits_storm: false,
         };
         (change.incident, change.at_unix_ms) = (Some(incident), 100);
         state.iter_mut().for_each(|state| state.incident = Some(incident));

@@ -94,6 +94,10 @@ impl Alert {
             let opened = track.incident.iter_mut().filter(|it| earlier != Some(it.started_at_unix_ms));
             opened.for_each(|it| it.is_shadow = self.is_shadow);
         }
+        let names_a_cut = found.grade == Grade::Cut || matches!(found.for_status, Found::AsBefore(_));
+        if !self.is_shadow && names_a_cut && sides.page.seen > Some(Level::Back) && !found.is_barred {
+            self.leave_shadow();
+        }
         if !was_waiting && sides.status.is_across() && self.waits.fire > 0 {
             unjudged.into_iter().for_each(|why| self.doubt_calm(why));
         }
@@ -150,6 +154,15 @@ impl Alert {
         };
         (self.page, page) = pages::next(take(&mut self.page), self.waits, evidence);
         BothSides { status, page }
+    }
+
+    /// An incident that opened under a shadow rule gets its page. Like any page, that takes a cut on which it is failing by
+    /// the rule in force.
+    fn leave_shadow(&mut self) {
+        self.change_tracks(|track| {
+            let going_on = track.incident.iter_mut().filter(|it| it.is_shadow && it.phase == Phase::Open);
+            going_on.for_each(|it| (it.is_shadow, it.awaits_storm) = (false, true));
+        });
     }
 
     fn change_tracks(&mut self, change: impl FnMut(&mut Track)) {
