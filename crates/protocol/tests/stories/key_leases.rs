@@ -125,3 +125,23 @@ fn a_key_is_not_safe_once_a_sites_lease_has_ended_during_a_storm() {
         assert!(answers.iter().all(|(it, _)| it.is_none_or(|it| it == Uncertain)), "SAFE without a site");
     }
 }
+
+#[test]
+fn a_key_whose_limit_is_lowered_during_a_long_round_is_not_safe_past_its_deadline_and_the_others_are_served()
+{
+    for delay_ms in [500, 1_000, 1_500, 2_000, 3_000] {
+        let mut stage = Stage::keyed(1, crate::rows::OWN_LIMITS);
+        slow_to_cut(&mut stage);
+        stage.run_to(5.0);
+        crate::rows::apply_rows(&mut stage, "acme,0.9");
+        stage.set(0, "acme", [1_000, 300]);
+        stage.run_to(40.0);
+        set_errors(&mut stage, 1_500, 900);
+        stage.run(delay_ms);
+        crate::rows::apply_rows(&mut stage, "acme,0.01");
+        stage.run(3_000);
+        assert_eq!(stage.key_answer_for("unheard-of"), Some(Safe), "after {delay_ms} ms");
+        let is_safe = answers(&mut stage, "acme", 10_000).iter().any(|(answer, _)| *answer == Some(Safe));
+        assert!(!is_safe, "SAFE is served 3 s after an edit that came {delay_ms} ms into a storm");
+    }
+}

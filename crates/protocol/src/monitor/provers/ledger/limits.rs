@@ -90,6 +90,12 @@ impl Editions {
         self.in_force.as_ref().is_none_or(|it| edition >= it.edition)
     }
 
+    /// Whether a key has the limit in force at a tick after the round's, too.
+    pub fn hold_at(&self, id: KeyId, tick: Tick) -> bool {
+        self.behind_since.is_none_or(|since| tick < since)
+            && self.next.iter().all(|it| it.own.get(id) == self.own.get(id))
+    }
+
     /// The oldest edition whose statements still count.
     fn oldest(&self) -> u64 {
         let in_force = self.in_force.as_ref().map_or(0, |it| it.edition);

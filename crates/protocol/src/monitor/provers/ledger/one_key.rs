@@ -45,10 +45,13 @@ impl KeyedProver for LedgerProver {
     }
 
     fn unchanged_through(&self, now: Now, key: &GroupKey, scope: &Scope) -> Tick {
-        let bucket = self.hashing.bucket(self.hashing.id(key.as_bytes()));
+        let id = self.hashing.id(key.as_bytes());
+        let bucket = self.hashing.bucket(id);
         let holds = |tick: &Tick| {
             let keeps = |site| self.feeds.get(site).is_some_and(|it| it.keeps_statement_at(bucket, *tick));
-            now.unix_ms >= tick.end_ms() + NEWS_MS && scope.present.iter().all(keeps)
+            now.unix_ms >= tick.end_ms() + NEWS_MS
+                && self.limits.hold_at(id, *tick)
+                && scope.present.iter().all(keeps)
         };
         let later = (1..).map(|nth| self.tick + nth * self.cadence.interval);
         later.take_while(holds).last().unwrap_or(self.tick)
