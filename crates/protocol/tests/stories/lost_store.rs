@@ -441,8 +441,7 @@ fn a_store_that_has_lost_a_row_calls_no_key_safe_and_pages_by_no_old_limit() {
         let transcript = stage.run(8_000);
         let has_paged = crate::incidents::told(&stage).contains(&"firing");
         assert!(!has_paged && !transcript.contains("SAFE"), "{transcript}");
-        // Each goes by the limit that the store has.
-        assert_eq!(answers(&stage), ["UNCERTAIN", "FIRING"]);
+        assert_eq!(answers(&stage), ["UNCERTAIN"; 2]);
         apply(&mut stage, "gold,0.1\nlax,0.9");
         assert_eq!(answers(&stage), ["FIRING", "SAFE"]);
         assert!(stage.changes.iter().all(|it| it.incident.is_none() || it.group.0[0].1 == "gold"));

@@ -55,8 +55,13 @@ fn a_wait_that_an_edit_of_its_row_ends_starts_again_no_earlier_than_that() {
     }
 }
 
+/// A key's status, and whether it is across the limit that the store has.
+fn doubt_about(stage: &Stage, key: &str) -> (&'static str, bool) {
+    (stage.answer_for(key).unwrap(), stage.look_up(&[key]).unwrap().partial.is_some_and(|it| it.across))
+}
+
 #[test]
-fn a_store_that_has_lost_rows_fires_by_those_that_it_has_and_pages_by_none_until_they_are_put_back() {
+fn a_store_that_has_lost_rows_is_uncertain_of_every_key_and_pages_for_none_until_they_are_put_back() {
     for (coordinators, other_rows, restarts) in [(3, 0, 0), (1, 0, 0), (1, 0, 2), (1, 50_000, 1)] {
         let mut stage = Stage::keyed(coordinators, OWN_LIMITS);
         let others = String::from_iter((0..other_rows).map(|nth| format!("other-{nth},0.5\n")));
@@ -79,14 +84,14 @@ fn a_store_that_has_lost_rows_fires_by_those_that_it_has_and_pages_by_none_until
         keys.iter().for_each(|key| stage.set(1, key, [1_000, 200]));
         ["added", "unlisted"].iter().for_each(|key| stage.set(1, key, [1_000, 500]));
         stage.run(3_000);
-        assert_eq!(keys.map(|key| stage.answer_for(key).unwrap()), ["FIRING"; 6]);
+        assert_eq!(keys.map(|key| doubt_about(&stage, key)), [("UNCERTAIN", true); 6]);
         assert_eq!(stage.answer_for("bolt"), Some("UNCERTAIN"));
         stage.run(10_000);
         assert!(stage.is_unconfirmed());
         stage.dead = (coordinators > 1).then_some(0);
         stage.run(10_000);
         assert_eq!(told(&stage), [""; 0]);
-        assert_eq!(keys.map(|key| stage.answer_for(key).unwrap()), ["FIRING"; 6]);
+        assert_eq!(keys.map(|key| doubt_about(&stage, key)), [("UNCERTAIN", true); 6]);
         if stage.dead.is_some() {
             continue;
         }
@@ -103,7 +108,7 @@ fn a_store_that_has_lost_rows_fires_by_those_that_it_has_and_pages_by_none_until
 
 /// The key is at a fifth: across the restored row, and between the lost row's limit and its `recover_at`, or under both.
 #[test]
-fn a_key_that_fired_only_by_a_restored_row_never_pages_once_the_lost_one_is_back() {
+fn a_key_that_is_across_only_by_a_restored_row_never_pages_once_the_lost_one_is_back() {
     for options in ["", "keep_firing_for = '20s'", "for = '12s'", "recover_at = 0.05"] {
         let mut stage = Stage::keyed(1, &format!("{OWN_LIMITS}{options}"));
         stage.keeps_marks = true;
@@ -116,7 +121,7 @@ fn a_key_that_fired_only_by_a_restored_row_never_pages_once_the_lost_one_is_back
         stage.set(1, "solo", [1_000, 200]);
         stage.restore(backup);
         stage.run(40_000);
-        assert_eq!(stage.answer_for("solo"), Some("FIRING"), "{options}");
+        assert_eq!(doubt_about(&stage, "solo"), ("UNCERTAIN", true), "{options}");
         apply_rows(&mut stage, "solo,0.9");
         stage.run(60_000);
         assert_eq!(told(&stage), [""; 0], "{options}");
@@ -128,7 +133,7 @@ fn a_key_that_fired_only_by_a_restored_row_never_pages_once_the_lost_one_is_back
 }
 
 #[test]
-fn a_limit_that_was_tightened_while_its_site_was_down_fires_after_a_restore_and_a_restart() {
+fn a_limit_that_was_tightened_while_its_site_was_down_counts_after_a_restore_and_a_restart() {
     let mut stage = Stage::keyed(1, OWN_LIMITS);
     stage.run(5_000);
     apply_rows(&mut stage, "solo,0.9");
@@ -146,7 +151,7 @@ fn a_limit_that_was_tightened_while_its_site_was_down_fires_after_a_restore_and_
     stage.run(8_000);
     stage.set(1, "solo", [1_000, 200]);
     stage.run(3_000);
-    assert_eq!(stage.answer_for("solo"), Some("FIRING"));
+    assert_eq!(doubt_about(&stage, "solo"), ("UNCERTAIN", true));
 }
 
 /// Each step has the same traffic and faults under both rules.

@@ -158,8 +158,9 @@ async fn no_key_pages_by_a_restored_row_until_the_table_is_put_back() {
     send(&cluster, 0, json!([{ "customer": "same", "x": 50 }, { "customer": "loosened", "x": 50 }])).await;
     let group = async |name| cluster.get(COORDINATOR, &format!("/v1/rules/r/group?customer={name}")).await;
     for name in ["same", "loosened"] {
-        let is_across = async || group(name).await.filter(|it| it["status"] == "FIRING");
-        wait_until("the key fires by the store's row", PATIENCE, is_across).await.unwrap();
+        let is_across = async || group(name).await.filter(|it| it["partial"]["across"] == true);
+        let status = wait_until("the key is across the store's row", PATIENCE, is_across).await.unwrap();
+        assert_eq!(status["reason_code"], "store_behind");
     }
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert_eq!(incidents(&cluster, "open").await, [0; 0]);

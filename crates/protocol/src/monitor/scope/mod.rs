@@ -273,8 +273,8 @@ impl Scope {
     /// Why no cut at `tick` could give a rule the status SAFE or FIRING.
     pub fn doubt(&self, index: RuleIndex, rule: &Rule, tick: Tick) -> Option<Reason> {
         let why = if self.members.is_empty() { Reason::NoSites } else { Reason::Maintenance };
-        let may_have_other_sites = self.doubts.fleet_loss.touches(rule, !self.excluded.is_empty());
-        let behind = self.doubts.ahead.filter(|_| may_have_other_sites).map(Reason::StoreBehind);
+        let behind =
+            self.doubts.ahead.filter(|_| self.may_differ_in_lost_edit(rule)).map(Reason::StoreBehind);
         self.has_no_site()
             .then_some(why)
             .or(behind)
@@ -306,13 +306,16 @@ impl Scope {
         self.doubts.ahead
     }
 
-    /// Whether a rule's sites, or the table that gives its limits, may differ in an edit that the store lacks. Its crossings
-    /// are then unconfirmed. One site's word is not enough, or a single site could keep every rule from paging.
+    /// Whether a rule's sites, or the table that gives its limits, may differ in an edit that the store lacks.
+    fn may_differ_in_lost_edit(&self, rule: &Rule) -> bool {
+        let Doubts { may_lack_rows, fleet_loss, .. } = self.doubts;
+        (may_lack_rows && rule.has_own_limits()) || fleet_loss.touches(rule, !self.excluded.is_empty())
+    }
+
+    /// Whether a rule's crossings are unconfirmed for that reason. One site's word is not enough, or a single site could keep
+    /// every rule from paging.
     pub fn rests_on_lost_edit(&self, rule: &Rule) -> bool {
-        let Doubts { is_loss_believed, may_lack_rows, fleet_loss, .. } = self.doubts;
-        is_loss_believed
-            && ((may_lack_rows && rule.has_own_limits())
-                || fleet_loss.touches(rule, !self.excluded.is_empty()))
+        self.doubts.is_loss_believed && self.may_differ_in_lost_edit(rule)
     }
 
     /// The tick since which a site has been missing, at the latest, if it is.

@@ -281,8 +281,9 @@ async fn a_backup_and_a_copy_of_the_store_have_its_tables() -> Result<()> {
     wait_until("the lost row is missed", PATIENCE, is_behind).await?;
     for customer in &firing[1..] {
         let path = format!("errors/group?customer={customer}");
-        let status = crate::lost_store::until(&rig.cluster, &path, "status", "FIRING").await;
-        assert!(status["incident"].is_null(), "{status}");
+        let status =
+            crate::shown::until(&rig.cluster, &format!("/v1/rules/{path}"), "/partial/across", true).await?;
+        assert!(status["incident"].is_null() && status["reason_code"] == "store_behind", "{status}");
     }
     rig.run(&["store", "confirm"]);
     rig.until_firing(&firing).await?;
