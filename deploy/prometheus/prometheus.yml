@@ -1,4 +1,4 @@
-# ca.pem and read.token come from the authority's directory, and go beside this file, owned by Prometheus's user.
+# ca.pem and the two tokens come from the authority's directory, and go beside this file, owned by Prometheus's user.
 rule_files: [safezone.rules.yml]
 
 scrape_configs:
@@ -14,6 +14,7 @@ scrape_configs:
     scrape_interval: 2m
     scheme: https
     tls_config: { ca_file: ca.pem }
-    authorization: { credentials_file: read.token }
+    # A site could keep any token that it is shown. This one reads only the sites' metrics.
+    authorization: { credentials_file: metrics.token }
     static_configs:
       - targets: [oslo.example.com:9100, lima.example.com:9100]

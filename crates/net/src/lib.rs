@@ -19,6 +19,8 @@ pub use process::{
     boot_id, daemon_shutdown_signal, init_logging, keep_time, machine_now, now, or_restart_signal,
     parse_label, share_fleet_time, shutdown_signal,
 };
-pub use security::{NodeClient, Permit, Scope, Security, SecurityArgs, Token, trusting, trusting_also};
+pub use security::{
+    Hashes, NodeClient, Permit, Scope, Security, SecurityArgs, Token, trusting, trusting_also,
+};
 pub use socket::raise_descriptor_limit;
 pub use steady::{Slew, processor_time};

@@ -19,6 +19,7 @@ use crate::query::{explain, rows};
     responses(
         (status = 200, body = Explanation),
         (status = 400, description = "The body names no group of this rule, or a field that is not declared"),
+        (status = 403, description = "The token is limited to a table, or to maintenance"),
         (status = 404, description = "No such rule is running"),
         (status = 429, description = "The token's budget is spent, and Retry-After says for how long"),
         (status = 503, description = "The leader cannot be asked"),
@@ -43,7 +44,7 @@ pub async fn explain(
         let names = names(&stored).join(", ");
         return Err(ApiError::bad_request(format!("say in `by` what to split by: any of {names}")));
     }
-    let pass = api.replica.queries.budgets.admit(caller.asker())?;
+    let pass = caller.admit(&api)?;
     explain::for_a_call(&api.replica, &pass, (&stored, rule), (&group.unwrap_or_default(), by, top))
         .await
         .map(Json)

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::future::join_all;
 use safezone_net::http::ApiError;
-use safezone_net::{Permit, Token};
+use safezone_net::{Hashes, Token};
 use safezone_protocol::store::Stored;
 use safezone_rules::RuleSet;
 use serde::de::DeserializeOwned;
@@ -33,10 +33,10 @@ const MAX_TRIALS: usize = 32;
 /// Whoever makes a call that the sites are asked for.
 pub struct Caller(Option<Token>);
 
-impl FromRequestParts<Arc<Api>> for Caller {
+impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = ApiError;
 
-    async fn from_request_parts(request: &mut Parts, _: &Arc<Api>) -> Result<Self, ApiError> {
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, ApiError> {
         Ok(Self(request.extensions.get().cloned()))
     }
 }
@@ -46,15 +46,12 @@ impl Caller {
         Asker::Token(self.0.as_ref().map(|token| token.name.clone()))
     }
 
-    /// A query can read the values of any field, which is more than those need who only keep a table or the sites' maintenance.
-    fn admit(&self, api: &Api) -> Result<Pass, ApiError> {
-        match self.0.as_ref().and_then(|token| token.permit.as_ref()) {
-            Some(permit @ (Permit::Table(_) | Permit::Maintenance)) => {
-                let why = format!("this token is limited to {permit}, and cannot query; use the read token");
-                Err(ApiError::new(StatusCode::FORBIDDEN, why))
-            }
-            Some(Permit::Namespace(_)) | None => api.replica.queries.budgets.admit(self.asker()),
-        }
+    pub fn hashes(&self) -> Hashes {
+        Hashes::for_holder_of(self.0.as_ref())
+    }
+
+    pub fn admit(&self, api: &Api) -> Result<Pass, ApiError> {
+        api.replica.queries.budgets.admit(self.asker())
     }
 }
 

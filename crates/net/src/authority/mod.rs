@@ -71,7 +71,7 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// Makes the authorities, a read token and an admin token in a new or empty directory.
+    /// Makes the authorities, and the metrics, read and admin tokens, in a new or empty directory.
     pub fn init(dir: &Path) -> anyhow::Result<Self> {
         let in_use = fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some());
         ensure!(
@@ -84,7 +84,7 @@ impl Authority {
             write(&dir.join(domain.ca), &certificate)?;
             write(&dir.join(domain.key), &key)?;
         }
-        for scope in [Scope::Read, Scope::Admin] {
+        for scope in [Scope::Metrics, Scope::Read, Scope::Admin] {
             write(&dir.join(format!("{scope}.token")), &new_token())?;
         }
         write(&dir.join(REGISTER), &serde_json::to_string(&Register::default())?)?;

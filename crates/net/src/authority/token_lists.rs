@@ -46,6 +46,12 @@ impl Holder {
         }
         let lines = [
             self.tokens.ingest.clone(),
+            // Every site is shown this one, so it opens nothing at a coordinator.
+            if self.kind == Kind::Site {
+                lines(authority, named_for(Scope::Metrics))?
+            } else {
+                String::new()
+            },
             lines(authority, named_for(Scope::Read))?,
             lines(authority, named_for(Scope::Admin))?,
             lines(authority, Permit::at_start_of)?,

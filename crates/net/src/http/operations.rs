@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 use super::ApiError;
 use crate::{Scope, Security};
 
-/// `/metrics`, which needs a read token, and `/healthz` and `/readyz`, which need none.
+/// `/metrics`, which needs the metrics token or any that reads, and `/healthz` and `/readyz`, which need none.
 ///
 /// `ready` gives the reason, while the node cannot do its job.
 pub fn operations(
@@ -31,7 +31,7 @@ pub fn operations(
         metrics(&registry, &own)
     };
     let metrics = Router::new().route("/metrics", get(scrape));
-    security.require(Scope::Read, metrics).route("/healthz", get(|| async { "ok\n" })).route(
+    security.require(Scope::Metrics, metrics).route("/healthz", get(|| async { "ok\n" })).route(
         "/readyz",
         get(move || async move { ready().map(|()| "ready\n").map_err(ApiError::unavailable) }),
     )

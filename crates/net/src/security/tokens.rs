@@ -18,8 +18,12 @@ use crate::http::ApiError;
 pub enum Scope {
     /// Sending records to a site.
     Ingest,
+    /// Reading a node's metrics.
+    Metrics,
     /// Reading statuses, cuts and metrics.
     Read,
+    /// Having sites read the values of any field from their logs. No token has only this.
+    Query,
     /// Reading, and the changes that its [`Permit`] names.
     Edit,
     /// Any change, and reading.
@@ -27,9 +31,19 @@ pub enum Scope {
 }
 
 impl Scope {
-    fn covers(self, needed: Self) -> bool {
-        self == needed
-            || matches!((self, needed), (Self::Admin, Self::Read | Self::Edit) | (Self::Edit, Self::Read))
+    fn covers(self, needed: Self, token: &Token) -> bool {
+        let reads = matches!(self, Self::Read | Self::Edit | Self::Admin);
+        match needed {
+            Self::Metrics => reads || self == needed,
+            Self::Read => reads,
+            Self::Query => reads && token.may_query(),
+            Self::Edit => matches!(self, Self::Edit | Self::Admin),
+            Self::Ingest | Self::Admin => self == needed,
+        }
+    }
+
+    fn only_reads(self) -> bool {
+        matches!(self, Self::Metrics | Self::Read | Self::Query)
     }
 }
 
@@ -37,7 +51,8 @@ impl fmt::Display for Scope {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Ingest => "ingest",
-            Self::Read => "read",
+            Self::Metrics => "metrics",
+            Self::Read | Self::Query => "read",
             Self::Edit | Self::Admin => "admin",
         })
     }
@@ -100,6 +115,13 @@ pub struct Token {
     pub permit: Option<Permit>,
 }
 
+impl Token {
+    /// The values of fields are more than those need who only keep a table or the sites' maintenance.
+    pub fn may_query(&self) -> bool {
+        !matches!(self.permit, Some(Permit::Table(_) | Permit::Maintenance))
+    }
+}
+
 /// Why a request was not served.
 #[derive(Debug, PartialEq)]
 pub(super) enum Denial {
@@ -112,7 +134,9 @@ fn parse_line(line: &str) -> Option<(Scope, String, Token)> {
     let (scope, hash) = (words.next()?, words.next().filter(|hash| hash.len() == 64)?);
     let name = words.next().unwrap_or(scope).to_owned();
     let permit = Permit::at_start_of(scope);
-    let whole = [Scope::Ingest, Scope::Read, Scope::Admin].into_iter().find(|it| it.to_string() == scope);
+    let whole = [Scope::Ingest, Scope::Metrics, Scope::Read, Scope::Admin]
+        .into_iter()
+        .find(|it| it.to_string() == scope);
     let scope = whole.or(permit.as_ref().map(|_| Scope::Edit))?;
     Some((scope, hash.to_ascii_lowercase(), Token { name, permit }))
 }
@@ -143,8 +167,11 @@ impl Tokens {
         let mut verdict = Err(Denial::Unknown { needed });
         for (scope, hash, name) in &self.0 {
             if bool::from(hash.as_bytes().ct_eq(shown.as_bytes())) && verdict.is_err() {
-                verdict =
-                    if scope.covers(needed) { Ok(name.clone()) } else { Err(Denial::WrongScope { needed }) };
+                verdict = if scope.covers(needed, name) {
+                    Ok(name.clone())
+                } else {
+                    Err(Denial::WrongScope { needed })
+                };
             }
         }
         verdict
@@ -159,7 +186,7 @@ fn shown_token(needed: Scope, headers: &HeaderMap) -> Option<String> {
     if scheme.eq_ignore_ascii_case("bearer") {
         return Some(value.trim().to_owned());
     }
-    if needed != Scope::Read || !scheme.eq_ignore_ascii_case("basic") {
+    if !needed.only_reads() || !scheme.eq_ignore_ascii_case("basic") {
         return None;
     }
     let pair = String::from_utf8(BASE64_STANDARD.decode(value.trim()).ok()?).ok()?;
@@ -170,12 +197,17 @@ impl IntoResponse for Denial {
     fn into_response(self) -> Response {
         match self {
             Self::Unknown { needed } => {
-                let challenge = if needed == Scope::Read { "Basic realm=\"safezone\"" } else { "Bearer" };
+                let challenge = if needed.only_reads() { "Basic realm=\"safezone\"" } else { "Bearer" };
                 let message = format!(
                     "this needs the {needed} token, as `Authorization: Bearer TOKEN` or --token-file"
                 );
                 ([(WWW_AUTHENTICATE, challenge)], ApiError::new(StatusCode::UNAUTHORIZED, message))
                     .into_response()
+            }
+            Self::WrongScope { needed: Scope::Query } => {
+                let message =
+                    "this token cannot query, since that reads the values of any field; use the read token";
+                ApiError::new(StatusCode::FORBIDDEN, message).into_response()
             }
             Self::WrongScope { needed } => {
                 let message = format!("this needs the {needed} token, and was given one of another scope");

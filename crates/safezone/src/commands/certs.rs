@@ -22,7 +22,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make a new authority, with a read token and an admin token
+    /// Make a new authority, with a read token, an admin token, and a token for the sites' metrics
     Init,
     /// Make a directory of credentials for each of some nodes. One that has them already is left as it is
     Issue {
@@ -97,7 +97,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = args.dir.display();
     let concerned = match args.action {
         Action::Init => {
-            eprintln!("Made {dir}, with read.token and admin.token. Next: safezone certs issue --help");
+            eprintln!(
+                "Made {dir}, with read.token, admin.token and metrics.token. Next: safezone certs issue --help"
+            );
             Vec::new()
         }
         Action::Issue { kind, names, host, lifetime } => {

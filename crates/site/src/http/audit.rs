@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use axum::Json;
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
+use safezone_net::Hashes;
 use safezone_net::http::ApiError;
 use safezone_protocol::{Caveat, LogId, Tick};
 use safezone_rules::distinct::{self, COUNT_SUM, Smallest};
@@ -56,6 +57,8 @@ pub async fn answer(
     testify: impl FnOnce(&Question) -> Result<Testimony, ApiError> + Send + 'static,
 ) -> Result<Json<Testimony>, ApiError> {
     let turn = turns.acquire_owned().await;
+    let shown = request.extensions();
+    let hashes = shown.get().copied().unwrap_or_else(|| Hashes::for_holder_of(shown.get()));
     // Read only now, so that audits that are waiting for their turn hold no memory.
     let question = Json::<Question>::from_request(request, &()).await;
     let Json(question) = question.map_err(|error| ApiError::new(error.status(), error.body_text()))?;
@@ -63,7 +66,12 @@ pub async fn answer(
         let _turn = turn;
         testify(&question)
     });
-    work.await.map_err(|_| ApiError::unavailable("the site is stopping"))?.map(Json)
+    let testimony = work.await.map_err(|_| ApiError::unavailable("the site is stopping"))??;
+    if hashes == Hashes::Withheld && !testimony.hashes.is_empty() {
+        let why = "this token cannot query, so it cannot audit a distinct count; use the read token";
+        return Err(ApiError::new(StatusCode::FORBIDDEN, why));
+    }
+    Ok(Json(testimony))
 }
 
 /// What an audit goes by, beside the log.
