@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use safezone_protocol::LogId;
-use safezone_protocol::store::Fleet;
+use safezone_protocol::store::{Fleet, Member};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -48,9 +48,9 @@ impl RefusedSites {
         self.0.borrow().get(name).filter(|it| it.at.elapsed() < REMEMBERED)?.log
     }
 
-    /// Those that are to be admitted, and have never been members.
+    /// Those that are to be admitted, and have a name that no member has ever had.
     pub fn newcomers(&self, fleet: &Fleet) -> Vec<(String, Labels)> {
-        let ever_members: HashSet<_> = fleet.sites.iter().map(|site| &site.name).collect();
+        let ever_members: HashSet<_> = fleet.sites.iter().flat_map(Member::names).collect();
         let refused = self.0.borrow();
         let new =
             refused.iter().filter(|(name, it)| it.at.elapsed() < KNOCKING && !ever_members.contains(name));

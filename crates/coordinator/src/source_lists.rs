@@ -1,18 +1,19 @@
 //! Keeps the leader's [copies](safezone_protocol::source_lists) of the sites' lists of sources fresh, and in the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use safezone_notify::LaggingSource;
-use safezone_protocol::Term;
 use safezone_protocol::source_lists::{self, SiteList, SourceState};
 use safezone_protocol::store::Fleet;
+use safezone_protocol::{SiteId, Term};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::replica::Replica;
 
-/// The store's note holds [`Lists`] as JSON.
+/// The store's note holds a [`Note`] as JSON.
 const NOTE: &str = "sources";
 const TURN_EVERY: Duration = Duration::from_millis(250);
 /// One turn asks at most so many sites, so that their answers do not crowd out the reports.
@@ -20,8 +21,42 @@ const SITES_IN_A_TURN: usize = 16;
 /// The note is written again no sooner than this allows. It is about a megabyte for 24,000 sources, before it is compressed.
 const NOTE_BYTES_PER_MS: usize = 100;
 
-/// By the site's name.
-pub type Lists = BTreeMap<String, SiteList>;
+/// The note remembers so many calls.
+const CALLS_MAX: usize = 100;
+
+/// What the store keeps of the sources.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Note {
+    pub lists: BTreeMap<SiteId, SiteList>,
+    /// The digests of the last calls that retired sources. A call is listed among the edits only after its note is written.
+    calls: VecDeque<u64>,
+}
+
+impl Note {
+    /// Earlier releases wrote only the lists, by the names of their sites.
+    fn read(json: &[u8], fleet: &Fleet) -> serde_json::Result<Self> {
+        serde_json::from_slice(json).or_else(|_| {
+            let by_name: BTreeMap<String, SiteList> = serde_json::from_slice(json)?;
+            let list_of = |(site, _): (SiteId, _)| {
+                Some((
+                    site,
+                    fleet.sites[site.index()].names().filter_map(|it| by_name.get(it)).last()?.clone(),
+                ))
+            };
+            Ok(Self { lists: fleet.members().filter_map(list_of).collect(), ..Self::default() })
+        })
+    }
+
+    pub fn has_followed(&self, call: Option<u64>) -> bool {
+        call.is_some_and(|call| self.calls.contains(&call))
+    }
+
+    pub fn note_call(&mut self, call: Option<u64>) {
+        self.calls.extend(call);
+        self.calls.drain(..self.calls.len().saturating_sub(CALLS_MAX));
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct SourceLists {
@@ -32,7 +67,7 @@ pub struct SourceLists {
 
 struct Held {
     term: Term,
-    lists: Lists,
+    note: Note,
     is_saved: bool,
     save_due: Instant,
     /// The place among the sites at which the next turn begins.
@@ -45,14 +80,14 @@ impl SourceLists {
     }
 
     /// Reads or changes the lists, once the leader of this term has read them from the store.
-    pub fn with<T>(&self, term: Term, work: impl FnOnce(&mut Lists) -> T) -> Option<T> {
-        self.held().as_mut().filter(|held| held.term == term).map(|held| work(&mut held.lists))
+    pub fn with<T>(&self, term: Term, work: impl FnOnce(&mut Note) -> T) -> Option<T> {
+        self.held().as_mut().filter(|held| held.term == term).map(|held| work(&mut held.note))
     }
 
     /// Those that call for a ticket. One that has said that it may be leaving does not.
     pub fn lagging(&self, term: Term, fleet: &Fleet) -> Option<Vec<LaggingSource>> {
-        self.with(term, |lists| {
-            let all = fleet.members().filter_map(|(site, name)| Some((site, lists.get(name)?)));
+        self.with(term, |note| {
+            let all = fleet.members().filter_map(|(site, _)| Some((site, note.lists.get(&site)?)));
             let all =
                 all.flat_map(|(site, list)| list.listed().map(move |(name, state)| (site, name, state)));
             all.filter(|(.., state)| matches!(state, SourceState::Awaited | SourceState::Tolerated))
@@ -98,29 +133,27 @@ impl Replica {
         if !is_due(&self.source_lists.held()) {
             return;
         }
-        let lists = self.store.note(NOTE).await.and_then(|note| {
-            let read = serde_json::from_slice(&note);
+        let note = self.store.note(NOTE).await.and_then(|note| {
+            let read = Note::read(&note, &self.store.stored().fleet);
             read.inspect_err(|error| tracing::error!(%error, "ignoring the store's lists of sources")).ok()
         });
-        let (lists, save_due) = (lists.unwrap_or_default(), Instant::now());
+        let (note, save_due) = (note.unwrap_or_default(), Instant::now());
         let mut held = self.source_lists.held();
         if is_due(&held) {
-            *held = Some(Held { term, lists, is_saved: true, save_due, next_site: 0 });
+            *held = Some(Held { term, note, is_saved: true, save_due, next_site: 0 });
         }
     }
 
     async fn exchange_source_lists(&self, term: Term) {
         let news = self.driver.call(|machine, now| (machine.take_source_lists(), machine.now(now))).await;
         let Some(((answers, now), views)) = news.zip(self.site_views.of_term(term)) else { return };
-        let fleet = self.store.stored().fleet;
         let questions = {
             let mut held = self.source_lists.held();
-            let Some(Held { lists, is_saved, next_site, .. }) = held.as_mut() else { return };
-            let name_of = |site: safezone_protocol::SiteId| Some(&fleet.sites.get(site.index())?.name);
+            let Some(Held { note: Note { lists, .. }, is_saved, next_site, .. }) = held.as_mut() else {
+                return;
+            };
             for (site, answer) in answers {
-                if let Some((list, answer)) =
-                    name_of(site).and_then(|it| lists.get_mut(it)).zip(source_lists::unpack(&answer))
-                {
+                if let Some((list, answer)) = lists.get_mut(&site).zip(source_lists::unpack(&answer)) {
                     let before = list.clone();
                     list.handle_answer(answer);
                     *is_saved &= list.stores_the_same_as(&before);
@@ -132,8 +165,7 @@ impl Replica {
                     break;
                 }
                 *next_site += 1;
-                let Some(name) = name_of(view.site) else { continue };
-                let asked = lists.entry(name.clone()).or_default().poll(now, view);
+                let asked = lists.entry(view.site).or_default().poll(now, view);
                 questions
                     .extend(asked.map(|(question, route)| (view.site, route, source_lists::pack(&question))));
             }
@@ -153,9 +185,8 @@ impl Replica {
         let fleet = self.store.stored().fleet;
         let note = self.source_lists.held().as_mut().filter(|held| held.term == term).map(|held| {
             // A site that is retired and added again lists its sources afresh.
-            let members = std::collections::BTreeSet::from_iter(fleet.members().map(|(_, name)| name));
-            held.lists.retain(|site, _| members.contains(site.as_str()));
-            let note = serde_json::to_vec(&held.lists).expect("the maps have strings for keys");
+            held.note.lists.retain(|site, _| fleet.sites.get(site.index()).is_some_and(|it| !it.retired));
+            let note = serde_json::to_vec(&held.note).expect("the maps have strings and numbers for keys");
             held.is_saved = true;
             held.save_due = Instant::now() + Duration::from_millis((note.len() / NOTE_BYTES_PER_MS) as u64);
             note
@@ -164,5 +195,23 @@ impl Replica {
         let is_saved = self.store.set_note(term, NOTE, note).await;
         self.source_lists.held().iter_mut().for_each(|held| held.is_saved &= is_saved);
         is_saved
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_by_the_names_of_sites_is_read_although_one_has_been_renamed_since() {
+        let old = r#"{"lima":{"sources":{"web-1":"awaited"},"retiring":{},"log":7,"lost_through":null},
+                      "lists":{"sources":{"web-2":"up"},"retiring":{"web-2":5},"log":8,"lost_through":null}}"#;
+        let mut fleet = Fleet::of(["lists", "lima-1"].map(String::from));
+        fleet.sites[1].former_names.push("lima".into());
+        let note = Note::read(old.as_bytes(), &fleet).unwrap();
+        assert_eq!(note.lists[&SiteId(0)].retiring.len(), 1);
+        assert_eq!(note.lists[&SiteId(1)].sources["web-1"], SourceState::Awaited);
+        let again = Note::read(&serde_json::to_vec(&note).unwrap(), &Fleet::default()).unwrap();
+        assert_eq!(again.lists, note.lists);
     }
 }

@@ -174,7 +174,7 @@ impl Base {
     }
 
     fn add_settings(&self, draft: &mut Draft, commit: &Commit, mut edit: Option<Edit>) {
-        if let Some(edit) = edit.take_if(|edit| edit.changed_nothing) {
+        if let Some(edit) = edit.take_if(|edit| edit.changed_nothing || edit.keeps_version) {
             draft.set_edit(edit);
         }
         let mut credit = |draft: &mut Draft, subject, version| {

@@ -55,6 +55,7 @@ impl Call {
             sites: sites.into_iter().flatten().collect(),
             call: self.digest,
             changed_nothing: false,
+            keeps_version: false,
             answer: answer.filter(|it| it.len() <= ANSWER_BYTES_MAX).unwrap_or_default(),
         }
     }
@@ -71,9 +72,18 @@ impl Api {
 
     /// Stores the key of a call that found things as it wanted them. Somebody else may change them before it is repeated.
     pub(super) async fn note_idle_call(&self, before: &Stored, edit: Edit) -> Result<(), ApiError> {
-        let Some(call) = edit.call else { return Ok(()) };
+        if edit.call.is_none() {
+            return Ok(());
+        }
         let (summary, sites) = Default::default();
-        self.replica.store.announce(Edit { summary, sites, changed_nothing: true, ..edit });
+        self.record(before, Edit { summary, sites, changed_nothing: true, ..edit }).await
+    }
+
+    /// Stores an edit that makes no version of the rules, the fleet or the tables.
+    pub(super) async fn record(&self, before: &Stored, edit: Edit) -> Result<(), ApiError> {
+        // Its digest is how the store knows that it has it.
+        let call = edit.call.unwrap_or_else(rand::random);
+        self.announce(Edit { call: Some(call), keeps_version: true, ..edit });
         self.edit(before, |machine, _| machine.commit_soon()).await?;
         self.stored(before, |_| self.replica.store.copy().made_by(call).is_some()).await
     }
@@ -81,7 +91,14 @@ impl Api {
     /// Has the store record who made a version.
     pub(super) fn announce(&self, edit: Edit) {
         let Edit { author, summary, .. } = &edit;
-        tracing::info!(token = author.token, user = author.user, summary, "an operator asked for a change");
+        if !edit.changed_nothing {
+            tracing::info!(
+                token = author.token,
+                user = author.user,
+                summary,
+                "an operator asked for a change"
+            );
+        }
         self.replica.store.announce(edit);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use safezone_net::link::{Hello, Incoming, Listener, Role};
 use safezone_protocol::message::Lane;
-use safezone_protocol::store::Fleet;
+use safezone_protocol::store::{Fleet, Member};
 use safezone_protocol::{CoordinatorId, SiteId};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -146,8 +146,10 @@ impl Acceptor {
 
     fn greet_stranger(&self, incoming: Incoming) {
         let Hello { name, labels, log, .. } = &incoming.hello;
-        let may_join = self.admits_sites && self.fleet.sites.iter().all(|site| site.name != *name);
-        let checked = membership::check_log(name, *log, &self.fleet, &self.store.stored().marks)
+        let may_join =
+            self.admits_sites && self.fleet.sites.iter().flat_map(Member::names).all(|it| it != name);
+        let checked = membership::check_renamed(name, &self.fleet)
+            .and_then(|()| membership::check_log(name, *log, &self.fleet, &self.store.stored().marks))
             .and_then(|()| may_join.then(|| membership::check_newcomer(name, labels)).transpose());
         let (joins_with, advice) = match checked {
             Ok(None) => (None, format!("add it with `safezone sites add {name}`")),

@@ -55,6 +55,9 @@ pub struct Fleet {
 pub struct Member {
     /// The name that it connects with.
     pub name: String,
+    /// The names that it had before, beginning with the one that it joined under.
+    #[serde(default)]
+    pub former_names: Vec<String>,
     /// Whether it has left the fleet.
     pub retired: bool,
     /// What an operator has said about it, such as its region. Rules select and group sites by these.
@@ -83,12 +86,27 @@ impl Member {
     pub fn new(name: String) -> Self {
         Self {
             name,
+            former_names: Vec::new(),
             retired: false,
             labels: BTreeMap::new(),
             maintenance: None,
             excused_since: Tick(0),
             accepted_losses: BTreeMap::new(),
         }
+    }
+
+    /// Gives it another name. The whole fleet is one record, so of many former names only the first and the latest stay.
+    pub fn rename(&mut self, name: String) {
+        const FORMER_NAMES_MAX: usize = 8;
+        self.former_names.push(std::mem::replace(&mut self.name, name));
+        if self.former_names.len() > FORMER_NAMES_MAX {
+            self.former_names.remove(1);
+        }
+    }
+
+    /// The names that it has had. The first never changes.
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.former_names.iter().chain([&self.name])
     }
 
     /// The tick through which its lost input had been given up, as of a version of the fleet.
@@ -202,6 +220,11 @@ impl Fleet {
     pub(crate) fn ends_maintenance_early(&self, old: &Self, unix_ms: u64) -> bool {
         let until = |site: &Member| site.maintenance_at(unix_ms).map(|it| it.until_unix_ms);
         self.sites.iter().zip(&old.sites).any(|(new, old)| until(new) < until(old))
+    }
+
+    /// The member that has this name.
+    pub fn id_of(&self, name: &str) -> Option<SiteId> {
+        self.members().find_map(|(site, it)| (it == name).then_some(site))
     }
 
     /// The sites that have not been retired.

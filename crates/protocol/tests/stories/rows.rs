@@ -229,3 +229,19 @@ fn a_key_that_fires_by_a_lost_row_is_never_safe_as_that_is_put_back() {
         assert_eq!(stage.answer_for("solo"), Some("FIRING"), "for {wait} in phase {phase}");
     }
 }
+
+#[test]
+fn rows_count_after_any_site_has_been_renamed() {
+    for site in 0..3 {
+        let mut stage = Stage::keyed(1, OWN_LIMITS);
+        stage.run(5_000);
+        apply_rows(&mut stage, "acme,0.05");
+        stage.run(3_000);
+        stage.edit_fleet(|fleet| fleet.sites[site].rename("renamed".into()));
+        stage.run(5_000);
+        apply_rows(&mut stage, "acme,0.05\nbolt,0.05");
+        ["acme", "bolt"].iter().for_each(|key| stage.set(1, key, FAILING));
+        stage.run(3_000);
+        assert_eq!(["acme", "bolt"].map(|key| stage.answer_for(key)), [Some("FIRING"); 2], "site {site}");
+    }
+}

@@ -15,10 +15,11 @@ use crate::small_fleet::SmallFleet;
 
 const SITE: Node = Node::Site(0);
 const RULE: &str = "/v1/rules/r";
-const CONFIG: &str = "window = '5s'\nlease = '2s'\nrule = [{ name = 'r', value = 'rate()', above = 1e6 }]";
+pub const CONFIG: &str =
+    "window = '5s'\nlease = '2s'\nrule = [{ name = 'r', value = 'rate()', above = 1e6 }]";
 
 /// The servers whose numbers are in the range each cover the last second, until the sender is dropped.
-fn serve(cluster: &Cluster, servers: Range<u32>) -> watch::Sender<Range<u32>> {
+pub fn serve(cluster: &Cluster, servers: Range<u32>) -> watch::Sender<Range<u32>> {
     let (sender, alive) = watch::channel(servers);
     let (http, url) = (cluster.http().clone(), cluster.url(SITE).to_owned());
     tokio::spawn(async move {
@@ -98,6 +99,41 @@ async fn a_site_on_an_empty_disk_still_waits_for_a_dead_source_also_under_anothe
     until(&cluster, RULE, "/reason_code", "source_down").await?;
     alive.send_replace(0..3);
     until(&cluster, RULE, "/status", "SAFE").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retirement_is_listed_among_the_edits_and_its_repeat_retires_nothing() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await?;
+    let alive = serve(&cluster, 0..2);
+    let retire = async |cluster: &Cluster| {
+        let request = cluster.http().post(format!("{}/v1/sources/retire", cluster.url(Node::Coordinator(0))));
+        let request =
+            request.header("idempotency-key", "once").json(&json!({"site": "site-0", "names": ["web-0"]}));
+        request.send().await?.error_for_status()
+    };
+    for is_repeat in [false, true] {
+        alive.send_replace(0..2);
+        until(&cluster, "/v1/sources", "/sources/1/state", "up").await?;
+        alive.send_replace(1..2);
+        until(&cluster, "/v1/sources", "/sources/0/awaited", true).await?;
+        retire(&cluster).await?;
+        let first = if is_repeat { "web-0" } else { "web-1" };
+        assert_eq!(
+            cluster.get(Node::Coordinator(0), "/v1/sources").await.unwrap()["sources"][0]["name"],
+            first
+        );
+        if !is_repeat {
+            until(&cluster, RULE, "/status", "SAFE").await?;
+            retire(&cluster).await?;
+            cluster.restart(Node::Coordinator(0)).await?;
+        }
+    }
+    let edits = cluster.get(Node::Coordinator(0), "/v1/edits").await.unwrap();
+    assert_eq!(
+        Vec::from_iter(edits.as_array().unwrap().iter().map(|it| &it["summary"])),
+        [r#"retired the source "web-0" of site-0"#]
+    );
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -17,7 +17,7 @@ pub struct Config {
 pub struct Edit {
     /// Which of them.
     pub subject: Subject,
-    /// The version that it made.
+    /// The version that it made. Retiring sources and confirming the store make none, and have the one in force.
     pub version: u64,
     /// When the leader took it.
     pub at_unix_ms: u64,
@@ -33,6 +33,9 @@ pub struct Edit {
     /// Whether that call asked for what was so already. It then made no version, and is kept only to know its repeat.
     #[serde(skip)]
     pub changed_nothing: bool,
+    /// Whether it makes no version, so that the next record of any kind carries it. Only its writer knows this.
+    #[serde(skip)]
+    pub keeps_version: bool,
     /// What that call was answered, in JSON, for its repeats. It is empty if that was not kept.
     #[serde(skip)]
     pub answer: String,
@@ -44,7 +47,7 @@ pub struct Edit {
 pub enum Subject {
     /// The configuration.
     Rules,
-    /// The members, their labels or their maintenance.
+    /// The members, their labels, their maintenance or their sources.
     Fleet,
     /// A table, or one of its rows.
     Tables,

@@ -321,21 +321,26 @@ impl From<schema::Reason> for Reason {
 
 impl From<&Fleet> for schema::Fleet {
     fn from(fleet: &Fleet) -> Self {
-        let member =
-            |Member { name, retired, labels, maintenance, excused_since, accepted_losses }: &Member| {
-                schema::Member {
-                    name: name.clone(),
-                    retired: *retired,
-                    labels: labels.iter().map(label).collect(),
-                    maintenance_until_unix_ms: maintenance.as_ref().map(|it| it.until_unix_ms),
-                    maintenance_reason: maintenance.as_ref().map(|it| it.reason.clone()).unwrap_or_default(),
-                    excused_since_tick: excused_since.0,
-                    accepted_losses: accepted_losses
-                        .iter()
-                        .map(|(version, tick)| (*version, tick.0))
-                        .collect(),
-                }
-            };
+        let member = |Member {
+                          name,
+                          former_names,
+                          retired,
+                          labels,
+                          maintenance,
+                          excused_since,
+                          accepted_losses,
+                      }: &Member| {
+            schema::Member {
+                name: name.clone(),
+                former_names: former_names.clone(),
+                retired: *retired,
+                labels: labels.iter().map(label).collect(),
+                maintenance_until_unix_ms: maintenance.as_ref().map(|it| it.until_unix_ms),
+                maintenance_reason: maintenance.as_ref().map(|it| it.reason.clone()).unwrap_or_default(),
+                excused_since_tick: excused_since.0,
+                accepted_losses: accepted_losses.iter().map(|(version, tick)| (*version, tick.0)).collect(),
+            }
+        };
         Self {
             version: fleet.version,
             sites: fleet.sites.iter().map(member).collect(),
@@ -350,6 +355,7 @@ impl From<schema::Fleet> for Fleet {
     fn from(stored: schema::Fleet) -> Self {
         let member = |stored: schema::Member| Member {
             name: stored.name,
+            former_names: stored.former_names,
             retired: stored.retired,
             labels: stored.labels.into_iter().map(|label| (label.name, label.value)).collect(),
             maintenance: stored
@@ -442,7 +448,7 @@ impl TryFrom<schema::CheckpointPart> for CheckpointPart {
 
 impl From<Edit> for schema::Edit {
     fn from(
-        Edit { subject, version, at_unix_ms, author, summary, sites, call, changed_nothing, answer }: Edit,
+        Edit { subject, version, at_unix_ms, author, summary, sites, call, changed_nothing, answer, .. }: Edit,
     ) -> Self {
         Self {
             is_of_fleet: subject == Subject::Fleet,
@@ -488,6 +494,7 @@ impl From<schema::Edit> for Edit {
             summary,
             sites,
             call,
+            keeps_version: false,
             changed_nothing,
             answer,
         }

@@ -378,6 +378,8 @@ pub struct Member {
     pub excused_since_tick: u64,
     #[prost(btree_map = "uint64, uint64", tag = "7")]
     pub accepted_losses: std::collections::BTreeMap<u64, u64>,
+    #[prost(string, repeated, tag = "8")]
+    pub former_names: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Message)]

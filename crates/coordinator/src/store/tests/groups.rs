@@ -168,6 +168,7 @@ async fn a_fresh_stream_waits_for_the_status_of_a_rule_that_has_just_been_edited
         sites: Vec::new(),
         call: Default::default(),
         changed_nothing: false,
+        keeps_version: false,
         answer: "{}".into(),
     });
     assert!(author.commits(Commit { rules: Some(rules(2)), ..commit(5, &[]) }).await);

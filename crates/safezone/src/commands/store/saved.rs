@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use safezone_coordinator::client::{Client, with_doubt};
@@ -21,6 +22,8 @@ const TABLES: &str = "tables";
 
 /// How often a save begins again because somebody has edited the rules or the fleet meanwhile.
 const TRIES: usize = 5;
+
+const ASK_AGAIN: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -63,7 +66,7 @@ impl Args {
         let client = Client::new(&self.client)?.ending_incidents(consent.end_incidents);
         let bridges = bridges(&client, &tables).await.context("nothing was changed")?;
         if let Some(saved) = &mut fleet.restore {
-            keep_newcomers(saved, client.get("/v1/sites").await.context("nothing was changed")?)?;
+            keep_newcomers(saved, &client).await.context("nothing was changed")?;
         }
         client.change_fleet(&fleet).await.map_err(with_doubt)?;
         let warnings = replace_rules_and_tables(&client, &source, &tables, &bridges)
@@ -80,10 +83,18 @@ impl Args {
 
 /// Adds to the `saved` members those that are running and have joined since, as a site can with no operator. Retiring one would
 /// make its rules SAFE without it.
-fn keep_newcomers(saved: &mut SavedFleet, running: Sites) -> std::io::Result<()> {
+async fn keep_newcomers(saved: &mut SavedFleet, client: &Client) -> anyhow::Result<()> {
     let known = BTreeSet::from_iter(saved.sites.iter().chain(&saved.retired).map(|it| it.name.clone()));
-    for Site { name, labels, present, .. } in running.sites.into_iter().filter(|it| !known.contains(&it.name))
-    {
+    let newcomers = loop {
+        let Sites { mut sites, .. } = client.get("/v1/sites").await?;
+        sites.retain(|it| !known.contains(&it.name));
+        // A new leader lists a site as present until that has had the time to answer.
+        if !sites.iter().any(|it| it.present && it.silent_ms.is_none()) {
+            break sites;
+        }
+        tokio::time::sleep(ASK_AGAIN).await;
+    };
+    for Site { name, labels, present, .. } in newcomers {
         let fate = if present { "it is running, so it stays" } else { "it is not running, so it is retired" };
         writeln!(std::io::stderr(), "warning: the folder does not know the site {name}; {fate}")?;
         saved.sites.extend(present.then_some(SavedSite { name, labels, accepted_loss_through_tick: None }));

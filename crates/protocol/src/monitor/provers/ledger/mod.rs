@@ -223,9 +223,10 @@ pub(crate) struct LedgerProver {
 }
 
 impl LedgerProver {
-    /// Sites keep their modes by bucket, and share ids among rules, so every monitor must come to the same ones.
+    /// Sites keep their modes by bucket, and share ids among rules, so every monitor must come to the same ones. No edit
+    /// changes these, since monitors outlast edits.
     pub fn hashing_in(fleet: &Fleet, bounds: Bounds) -> Hashing {
-        let first_site = fleet.sites.first().map_or("", |site| &site.name);
+        let first_site = fleet.sites.first().and_then(|site| site.names().next()).map_or("", String::as_str);
         Hashing { secret: xxhash_rust::xxh3::xxh3_64(first_site.as_bytes()), bits: bounds.bucket_bits }
     }
 
