@@ -68,4 +68,5 @@ if ! cmp -s scripts/lint/package.json target/eslint/installed.json; then
 fi
 
 # Without optimisation it builds in about a minute of processor time, and is still fast enough.
-cargo deny --version >/dev/null 2>&1 || CARGO_PROFILE_DEV_DEBUG=false cargo install -q --locked --debug cargo-deny@0.22.3
+cargo deny --version >/dev/null 2>&1 ||
+    CARGO_PROFILE_DEV_OPT_LEVEL=0 CARGO_PROFILE_DEV_DEBUG=false cargo install -q --locked --debug cargo-deny@0.22.3
