@@ -1,25 +1,40 @@
 //! A fleet whose records a test writes by hand, with a real Alertmanager on the shipped routes, and a webhook.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
+use rustix::process::{Pid, Signal, kill_process};
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
 use serde_json::{Value, json};
 
 use crate::harness::{any_coordinator, client, safezone};
-use crate::pages::chain::{PATIENCE, Received, start_alertmanager, start_receiver};
+use crate::pages::chain::{PATIENCE, Received, start_alertmanager, start_receiver_that};
 
 pub struct SmallFleet {
     pub cluster: Cluster,
     alertmanager: String,
     received: Received,
+    /// A process, and the request of the webhook at which it is killed.
+    doomed: Arc<OnceLock<(Pid, usize)>>,
 }
 
 impl SmallFleet {
     /// Starts it, with these flags added to each coordinator's.
     pub async fn start(spec: Spec, flags: &[(&str, &str)]) -> Result<Self> {
         let mut cluster = Cluster::lay_out(spec)?;
-        let (receiver, received) = start_receiver().await?;
+        let doomed = Arc::new(OnceLock::new());
+        let planned = Arc::clone(&doomed);
+        let kill_if_due = move |received: &[(String, Value)]| {
+            let mut are_pages = received.iter().rev().map(|(path, _)| path == "/webhook");
+            if let Some(&(pid, nth)) = planned.get()
+                && are_pages.next() == Some(true)
+                && are_pages.filter(|is_page| *is_page).count() + 1 == nth
+            {
+                kill_process(pid, Signal::KILL).unwrap();
+            }
+        };
+        let (receiver, received) = start_receiver_that(kill_if_due).await?;
         let alertmanager = start_alertmanager(&mut cluster, &receiver)?;
         let webhook = format!("{receiver}/webhook");
         for node in cluster.nodes(Role::Coordinator) {
@@ -30,9 +45,15 @@ impl SmallFleet {
             }
         }
         cluster.launch().await?;
-        let fleet = Self { cluster, alertmanager, received };
+        let fleet = Self { cluster, alertmanager, received, doomed };
         wait_until("Alertmanager is up", PATIENCE, async || fleet.received("/still-alive").pop()).await?;
         Ok(fleet)
+    }
+
+    /// Kills a node as the webhook takes its `nth` request, before that is answered.
+    pub fn kill_at_page(&self, node: Node, nth: usize) {
+        let pid = Pid::from_raw(self.cluster[node].entry.pid.cast_signed()).unwrap();
+        self.doomed.set((pid, nth)).unwrap();
     }
 
     /// Gives a site some lines of JSON.

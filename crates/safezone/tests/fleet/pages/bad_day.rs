@@ -284,17 +284,10 @@ async fn a_leader_that_dies_half_way_through_a_thousand_pages_loses_none_and_rep
 -> Result<()> {
     let mut fleet = a_thousand_customers().await?;
     let leader = Node::Coordinator(fleet.cluster.leader().await?);
+    fleet.kill_at_page(leader, 100);
     fleet.send(0, one_for_each_customer(100)).await?;
     let has = |fleet: &SmallFleet, pages| (paged(fleet, "customer")[1].len() >= pages).then_some(());
-    // The rest take a fraction of a second, which is less than a poll may.
-    tokio::task::block_in_place(|| {
-        let began = Instant::now();
-        while fleet.count("/webhook") < 100 && began.elapsed() < PATIENCE {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-    });
-    fleet.cluster[leader].kill();
-    assert!(has(&fleet, 1000).is_none(), "the leader had finished");
+    wait_until("the leader dies at its 100th page", PATIENCE, async || fleet.cluster[leader].reap()).await?;
     wait_until("the new leader has sent the rest", PATIENCE, async || has(&fleet, 1000)).await?;
     let_alertmanager_settle().await;
     let pages = pages_beside_a_summary(&fleet).await?;

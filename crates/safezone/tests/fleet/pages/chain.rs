@@ -84,10 +84,20 @@ impl Chain {
 }
 
 pub async fn start_receiver() -> Result<(String, Received)> {
+    start_receiver_that(|_| {}).await
+}
+
+/// The same, but it `reacts` to all that it has had before it answers each request.
+pub async fn start_receiver_that(
+    reacts: impl Fn(&[(String, Value)]) + Clone + Send + Sync + 'static,
+) -> Result<(String, Received)> {
     let (listener, received) = (TcpListener::bind("127.0.0.1:0").await?, Received::default());
     let (url, log) = (format!("http://{}", listener.local_addr()?), received.clone());
-    let take =
-        async move |uri: Uri, Json(body): Json<Value>| log.lock().unwrap().push((uri.path().into(), body));
+    let take = async move |uri: Uri, Json(body): Json<Value>| {
+        let mut log = log.lock().unwrap();
+        log.push((uri.path().into(), body));
+        reacts(&log);
+    };
     tokio::spawn(
         axum::serve(listener, Router::new().fallback(take).layer(DefaultBodyLimit::disable())).into_future(),
     );
