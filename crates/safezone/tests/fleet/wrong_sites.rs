@@ -73,7 +73,14 @@ async fn a_clone_that_answers_a_new_leader_first_gives_no_false_safe_and_leaves_
     cluster.restart(clone).await.unwrap();
     cluster[real].pause();
     cluster.restart(Node::Coordinator(0)).await.unwrap();
-    tokio::time::sleep(Duration::from_millis(700)).await;
+    let has_an_order = async || {
+        let answer = cluster.http().get(format!("{}/metrics", cluster.url(clone))).send().await.ok()?;
+        let metrics = answer.text().await.ok()?;
+        let plan = metrics.lines().find_map(|line| line.strip_prefix("safezone_site_plan_version "))?;
+        (plan != "0").then_some(())
+    };
+    let is_first = wait_until("the clone has answered the new leader", PATIENCE, has_an_order);
+    tokio::join!(is_first, tokio::time::sleep(Duration::from_millis(700))).0.unwrap();
     cluster[real].resume();
     never(&cluster, Duration::from_secs(3), |status| status.status == State::Safe).await;
     until(&cluster, "the clone is named", |status| status.reason_code == Some(ReasonCode::DuplicateSite))
