@@ -161,13 +161,11 @@ async fn page_again_behind_a_cut() -> Result<()> {
     wait_until("on-call is paged again", 3 * PATIENCE, has_paged_again).await
 }
 
-/// See journal/bugs/standby-alertmanager-pages-again-and-never-resolves.md. Real processes may miss it, so it has three tries.
+/// See journal/bugs/standby-alertmanager-pages-again-and-never-resolves.md. Alertmanager's own timers bring the second page.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "an ended incident has paged again")]
 async fn an_alertmanager_that_the_leader_cannot_reach_pages_no_ended_incident() {
-    for _ in 0..3 {
-        println!("{:#}", page_again_behind_a_cut().await.expect_err("an ended incident has paged again"));
-    }
+    println!("{:#}", page_again_behind_a_cut().await.expect_err("an ended incident has paged again"));
 }
 
 /// What is wrong with the first replica.
