@@ -27,7 +27,8 @@ use crate::oracle::Summarizer;
 use crate::scenario::Traffic;
 use crate::{clock, lock};
 
-/// The nodes and their load outlast the observers, so that nothing seen is due to the run's end.
+/// The load outlasts the observers by this, so that nothing seen is due to the run's end. The nodes outlast the load
+/// by as much, since a pair's last batch needs a member on another host.
 const OVERTIME_MS: u64 = 5000;
 const SECONDS_PER_READING: u64 = 10;
 /// Longer than the 3 s, so that a restart never stands in for a failover.
@@ -95,7 +96,7 @@ pub async fn host(assignment: Assignment) -> anyhow::Result<()> {
         .map(async |site| tokio::spawn(Arc::clone(&host).feed(site)).await?);
     let work = async {
         tokio::try_join!(futures::future::try_join_all(feeds), host.observe(observer))?;
-        clock::sleep_until(host.end_ms() + OVERTIME_MS).await;
+        clock::sleep_until(host.end_ms() + 2 * OVERTIME_MS).await;
         Ok(())
     };
     tokio::select! {
