@@ -28,8 +28,11 @@ impl Numbering {
             for (group, change) in lacking {
                 let Some(incident) = change.incident else { continue };
                 let found = change.status.decision();
-                let earlier = recall(known.get(&group), incident);
-                let incident = earlier.filter(|it| it.is_shadow == incident.is_shadow).unwrap_or_else(|| {
+                let (last, earlier) = (known.get(&group), recall(known.get(&group), incident));
+                let same = earlier.filter(|it| it.is_shadow == incident.is_shadow);
+                let ended = last.filter(|_| same.is_none() || !incident.is_live());
+                ended.and_then(|it| it.storm).into_iter().for_each(|storm| storms.note_end(storm));
+                let incident = same.unwrap_or_else(|| {
                     let pages = rule.zip(found).filter(|_| incident.is_live() && !incident.is_shadow);
                     let storm = pages.and_then(|(rule, found)| {
                         storms.forget_ended(|other| other != group && known.contains_key(&other));

@@ -14,10 +14,18 @@ const APART_MS: u64 = 60_000;
 /// One rule's incidents of the last minute, in this term.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Storms {
-    /// Oldest first, each with when its last incident opened.
-    storms: Vec<(Storm, u64)>,
+    /// Oldest first.
+    storms: Vec<Raging>,
     /// There are fewer than [`Storm::INCIDENTS_MIN`].
     lone: Vec<Lone>,
+}
+
+#[derive(Clone, Debug)]
+struct Raging {
+    storm: Storm,
+    /// When its last incident opened, and how many are open.
+    last_ms: u64,
+    open: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +42,14 @@ impl Storms {
         self.lone.retain(|it| is_open(it.group));
     }
 
+    /// One of this storm's incidents has ended. The storm ends with the last, since on-call has no page open for it then.
+    pub fn note_end(&mut self, storm: Storm) {
+        self.storms.retain_mut(|it| {
+            it.open -= usize::from(it.storm == storm);
+            it.open > 0
+        });
+    }
+
     /// Takes in an incident of the group with this digest. Gives the storm that it joins or begins.
     pub fn take(
         &mut self,
@@ -41,15 +57,13 @@ impl Storms {
         at_ms: u64,
         (rule, found, fleet): (&Rule, &Decision, &Fleet),
     ) -> Option<Storm> {
-        self.storms.retain(|(_, last_ms)| at_ms <= last_ms + APART_MS);
+        self.storms.retain(|it| at_ms <= it.last_ms + APART_MS);
         self.lone.retain(|it| at_ms <= it.at_ms + APART_MS);
         let may_come_from =
             |site: &SiteId| !found.compares_sites || found.movers.iter().any(|it| it.site == *site);
-        if let Some((storm, last_ms)) =
-            self.storms.iter_mut().find(|(it, _)| it.site.iter().all(may_come_from))
-        {
-            *last_ms = at_ms.max(*last_ms);
-            return Some(*storm);
+        if let Some(raging) = self.storms.iter_mut().find(|it| it.storm.site.iter().all(may_come_from)) {
+            (raging.last_ms, raging.open) = (at_ms.max(raging.last_ms), raging.open + 1);
+            return Some(raging.storm);
         }
         self.lone.push(Lone { group, at_ms, sums: found.sums.clone(), movers: found.movers.clone() });
         if self.lone.len() < Storm::INCIDENTS_MIN {
@@ -63,7 +77,7 @@ impl Storms {
         let blamed = Vec::from_iter(suspects.into_iter().filter(|it| is_blamed(*it, &lone, rule, sites)));
         let site = blamed.first().copied().filter(|site| blamed.len() == 1 && may_come_from(site));
         let storm = Storm { since_unix_s: u32::try_from(at_ms / 1000).unwrap_or(u32::MAX), site };
-        self.storms.push((storm, at_ms));
+        self.storms.push(Raging { storm, last_ms: at_ms, open: 1 });
         Some(storm)
     }
 }

@@ -51,6 +51,7 @@ mod slices;
 mod sources;
 mod stage;
 mod starvation;
+mod storm_labels;
 mod storms;
 mod switches;
 mod takeovers;
