@@ -21,6 +21,7 @@ pub use process::{
 };
 pub use security::{
     Hashes, NodeClient, Permit, Scope, Security, SecurityArgs, Token, trusting, trusting_also,
+    trusting_the_usual,
 };
 pub use socket::raise_descriptor_limit;
 pub use steady::{Slew, processor_time};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use reqwest::{Url, redirect};
-use safezone_net::trusting_also;
+use safezone_net::{trusting_also, trusting_the_usual};
 
 use crate::fingerprint::fingerprint;
 use crate::links::Links;
@@ -44,7 +44,7 @@ pub struct NotifyArgs {
     /// A file with the secret that signs webhooks. Needed for any receiver beyond loopback
     #[arg(long, value_name = "FILE")]
     pub webhook_secret_file: Option<PathBuf>,
-    /// Certificates to trust for Alertmanagers and webhooks, besides the public authorities. A receiver's own will do
+    /// Certificates to trust for Alertmanagers and webhooks, besides the machine's and the public authorities. A receiver's own will do. It is read again for each connection
     #[arg(long, value_name = "FILE")]
     pub pages_ca: Option<PathBuf>,
     /// Where people reach the dashboard, for the links in pages. By default it is a standby's URL
@@ -134,14 +134,15 @@ impl NotifyArgs {
             !self.webhook.iter().any(|url| self.batch_webhook.contains(url)),
             "one URL is given both as --webhook and as --batch-webhook: choose one"
         );
+        let tls = match &self.pages_ca {
+            Some(path) => {
+                trusting_also(path).with_context(|| format!("cannot read --pages-ca {}", path.display()))?
+            }
+            None => trusting_the_usual(),
+        };
         // A redirect would turn the POST into a GET, whose success would pass for a delivery.
-        let mut http = reqwest::Client::builder().redirect(redirect::Policy::none()).no_proxy();
-        if let Some(path) = &self.pages_ca {
-            let tls =
-                trusting_also(path).with_context(|| format!("cannot read --pages-ca {}", path.display()))?;
-            http = http.use_preconfigured_tls(tls);
-        }
-        Ok(http.build()?)
+        let http = reqwest::Client::builder().redirect(redirect::Policy::none()).no_proxy();
+        Ok(http.use_preconfigured_tls(tls).build()?)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Trusting a server by the certificates that an operator has given, as Prometheus trusts its `ca_file`.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use anyhow::{Context, ensure};
 use rustls::client::{WebPkiServerVerifier, verify_server_name};
@@ -36,24 +36,84 @@ impl Authorities {
         }
         Ok(Self { given, signed: refusing(roots.into(), revoked)? })
     }
+}
 
-    fn into_config(self) -> ClientConfig {
-        checking(Arc::new(self), |builder| builder.with_no_client_auth())
+/// The authorities that this machine trusts, and the public ones, which a small image may lack.
+static USUAL: LazyLock<RootCertStore> = LazyLock::new(|| {
+    let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    roots
+});
+
+/// The authorities that a file has at the time of each handshake. While it cannot be read, those that it last had.
+#[derive(Debug)]
+struct Followed {
+    path: PathBuf,
+    read: fn(&Path) -> anyhow::Result<Authorities>,
+    last: Mutex<Authorities>,
+}
+
+impl Followed {
+    fn config(path: &Path, read: fn(&Path) -> anyhow::Result<Authorities>) -> anyhow::Result<ClientConfig> {
+        let followed = Self { path: path.to_owned(), read, last: Mutex::new(read(path)?) };
+        Ok(checking(Arc::new(followed), |builder| builder.with_no_client_auth()))
+    }
+}
+
+impl CertificateCheck for Followed {
+    fn check(
+        &self,
+        own: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        now: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        let mut last = self.last.lock().unwrap_or_else(PoisonError::into_inner);
+        // What was a pipe can be read only once.
+        if self.path.is_file()
+            && let Ok(authorities) = (self.read)(&self.path)
+        {
+            *last = authorities;
+        }
+        last.check(own, intermediates, name, now)
+    }
+}
+
+/// Reads the machine's authorities only once a server shows a certificate.
+#[derive(Debug)]
+struct Usual;
+
+impl CertificateCheck for Usual {
+    fn check(
+        &self,
+        own: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        now: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        let verifier = refusing(USUAL.clone().into(), Vec::new()).expect("there are public authorities");
+        verifier.check(own, intermediates, name, now)
     }
 }
 
 /// For a command: trusts the certificates in this file alone, and goes by a revocation list that lies beside it.
 pub fn trusting(ca: &Path) -> anyhow::Result<ClientConfig> {
-    let list = ca.with_file_name(files::REVOKED);
-    let revoked = if list.exists() { read(&list) } else { Ok(Vec::new()) };
-    let revoked = revoked.with_context(|| format!("cannot read {} beside it", files::REVOKED))?;
-    Ok(Authorities::new(read(ca)?, RootCertStore::empty(), revoked)?.into_config())
+    Followed::config(ca, |ca| {
+        let list = ca.with_file_name(files::REVOKED);
+        let revoked = if list.exists() { read(&list) } else { Ok(Vec::new()) };
+        let revoked = revoked.with_context(|| format!("cannot read {} beside it", files::REVOKED))?;
+        Authorities::new(read(ca)?, RootCertStore::empty(), revoked)
+    })
 }
 
-/// Trusts the certificates in this file, and the public authorities.
+/// Trusts this machine's authorities and the public ones.
+pub fn trusting_the_usual() -> ClientConfig {
+    checking(Arc::new(Usual), |builder| builder.with_no_client_auth())
+}
+
+/// Trusts those, and the certificates in this file.
 pub fn trusting_also(ca: &Path) -> anyhow::Result<ClientConfig> {
-    let public = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
-    Ok(Authorities::new(read(ca)?, public, Vec::new())?.into_config())
+    Followed::config(ca, |ca| Authorities::new(read(ca)?, USUAL.clone(), Vec::new()))
 }
 
 fn read<T: PemObject>(path: &Path) -> anyhow::Result<Vec<T>> {
