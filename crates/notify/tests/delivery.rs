@@ -1015,6 +1015,37 @@ async fn a_replica_that_stops_showing_its_metrics_vouches_for_no_page_until_a_pe
     the_second_replica_gets_a_short_incident(None, Duration::ZERO).await;
 }
 
+#[tokio::test]
+async fn a_short_incident_goes_on_firing_at_a_lone_alertmanager_until_its_notifications_stop_failing() {
+    let (failures, is_failing) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicBool::new(true)));
+    let (count, goes_on) = (failures.clone(), is_failing.clone());
+    let answer = async move |uri: axum::http::Uri| match uri.path() {
+        "/api/v2/status" => json!({"uptime": LONG_AGO, "cluster": {"status": "disabled"}}).to_string(),
+        "/metrics" => format!(
+            "alertmanager_notifications_total 1\nalertmanager_notification_requests_total {0}\n\
+             alertmanager_notification_requests_failed_total {0}\n",
+            count.fetch_add(goes_on.load(SeqCst).into(), SeqCst)
+        ),
+        _ => "[]".into(),
+    };
+    let (store, mut alertmanager) = (Arc::new(Store::default()), Receiver::also_serving(get(answer)).await);
+    store.elect_and_wait(&paging_at(&alertmanager.url)).await;
+    (0..2).for_each(|_| store.flip());
+    let mut resolves = async || {
+        let alerts = alertmanager.bodies.recv().await.unwrap();
+        let [alert, .., watchdog] = &alerts.as_array().unwrap()[..] else { return false };
+        alert["labels"]["alertname"] == "slow" && alert["endsAt"].as_str() < watchdog["endsAt"].as_str()
+    };
+    let story = async {
+        while failures.load(SeqCst) < 8 {
+            assert!(!resolves().await, "the incident has resolved before anybody could be notified");
+        }
+        is_failing.store(false, SeqCst);
+        while !resolves().await {}
+    };
+    timeout(Duration::from_secs(60), story).await.expect("it resolves in the end");
+}
+
 /// Key 0 has resolved in this `term`, and key 1 fires. Gives the requests with key 0 after Alertmanager has restarted.
 /// None may come in the first seconds, while Alertmanager may lack what fires in other rules and fleets.
 async fn resent_after_a_restart_of_alertmanager(term: Term) -> Vec<String> {

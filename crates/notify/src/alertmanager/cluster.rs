@@ -13,7 +13,8 @@ use safezone_net::now;
 
 use super::Informer;
 use super::body::standby_body;
-use super::status::{Status, notifications};
+use super::proof::Proof;
+use super::status::{Notifications, Status, notifications};
 use crate::Source;
 
 /// The default of Alertmanager's `--cluster.peer-timeout`.
@@ -86,6 +87,7 @@ pub(super) struct Deliveries {
     counts: VecDeque<(u64, f64)>,
     /// When it had last loaded its configuration.
     loaded_at: Option<f64>,
+    proof: Proof,
 }
 
 impl Deliveries {
@@ -154,7 +156,21 @@ impl<S: Source> Informer<'_, S> {
                 replica.duty.note_busy_until(now_ms + status.wait_ms());
             }
         });
-        let Some(name) = &status.name else { return role };
+        if status.name.is_some() {
+            self.tell_role(status, role, vigil).await;
+        }
+        let (asked_ms, counts) = (self.now_ms(), notifications(self.to).await);
+        let own_ms = deliveries.proof.note(asked_ms, counts);
+        let name = status.name.as_ref().filter(|_| !is_alone);
+        let shared_ms =
+            name.and_then(|name| self.note_work(name, status.wait_ms(), (asked_ms, counts), deliveries));
+        self.with_replica(|replica| {
+            replica.duty.proved_through_ms = own_ms.into_iter().chain(shared_ms).min()
+        });
+        role
+    }
+
+    async fn tell_role(&self, status: &Status, role: Role, vigil: &mut Vigil) {
         if status.can_stand_by && role != Role::Undecided {
             let (links, fleet) = (self.session.links(), &self.session.fleet);
             self.post(standby_body(role == Role::StandsBy, &links, fleet, now().unix_ms)).await;
@@ -169,20 +185,21 @@ impl<S: Source> Informer<'_, S> {
                 );
             });
         }
-        if !is_alone {
-            self.note_work(name, status.wait_ms(), deliveries).await;
-        }
-        role
     }
 
     fn note_copy(&self, wait_ms: u64) {
         self.session.quietly(|paging| paging.feed().note_copy(self.nth, self.now_ms() + wait_ms + STUCK_MS));
     }
 
-    /// A replica is at work only for as long as it shows that it is.
-    async fn note_work(&self, name: &str, wait_ms: u64, deliveries: &mut Deliveries) {
-        let now_ms = self.now_ms();
-        let counts = notifications(self.to).await;
+    /// A replica is at work only for as long as it shows that it is. Gives the time up to which its notifications have been
+    /// delivered, or been left to a peer.
+    fn note_work(
+        &self,
+        name: &str,
+        wait_ms: u64,
+        (now_ms, counts): (u64, Option<Notifications>),
+        deliveries: &mut Deliveries,
+    ) -> Option<u64> {
         let is_silent = self.with_replica(|replica| replica.duty.is_silent);
         let loaded_at = counts.and_then(|it| it.loaded_at);
         if loaded_at.is_some_and(|at| deliveries.loaded_at.replace(at).is_some_and(|last| last != at))
@@ -199,7 +216,6 @@ impl<S: Source> Informer<'_, S> {
         }
         let proved_ms = counts.map(|it| deliveries.note(now_ms, it.undelivered));
         let proved_ms = proved_ms.or_else(|| deliveries.last_proved_ms(now_ms));
-        self.with_replica(|replica| replica.duty.proved_through_ms = proved_ms);
         if now_ms < deliveries.relieved_until_ms {
             self.roster.note(name, None);
             // A short incident must stay open until the peer has waited for this one.
@@ -207,6 +223,7 @@ impl<S: Source> Informer<'_, S> {
         } else if counts.is_some() && !self.with_replica(|replica| replica.duty.is_failing()) {
             self.roster.note(name, Some(now_ms));
         }
+        proved_ms
     }
 }
 

@@ -6,6 +6,7 @@
 mod body;
 mod cluster;
 mod listing;
+mod proof;
 mod restarts;
 mod status;
 

@@ -42,6 +42,8 @@ impl Status {
 pub(super) struct Notifications {
     pub delivered: f64,
     pub undelivered: f64,
+    /// It makes several requests for a notification before it gives up.
+    pub failed_requests: f64,
     /// When it last loaded its configuration, in Unix seconds.
     pub loaded_at: Option<f64>,
 }
@@ -53,10 +55,11 @@ pub(super) async fn notifications(to: &Destination) -> Option<Notifications> {
         series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|sum, it| sum + it)
     };
     let requests = total("alertmanager_notification_requests_total")?;
-    let delivered = requests - total("alertmanager_notification_requests_failed_total")?;
+    let failed_requests = total("alertmanager_notification_requests_failed_total")?;
+    let delivered = requests - failed_requests;
     let undelivered = total("alertmanager_notifications_total")? - delivered;
     let loaded_at = total("alertmanager_config_last_reload_success_timestamp_seconds");
-    Some(Notifications { delivered, undelivered, loaded_at })
+    Some(Notifications { delivered, undelivered, failed_requests, loaded_at })
 }
 
 /// Alertmanager may give a time in its host's zone, as in `2027-01-06T06:44:50.095+01:00`.
