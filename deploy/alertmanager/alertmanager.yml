@@ -16,6 +16,9 @@ route:
       group_by: [alertname, safezone_fleet]
       group_interval: 30s
       repeat_interval: 30s
+    # A rule with this label, as the examples have some, wakes nobody.
+    - matchers: [severity = ticket]
+      receiver: tickets
     # A summary stands for pages that could not be sent in time, and has their rule's labels.
     - matchers: [alertname = SafezoneMissedIncidents, rule != ""]
       receiver: on-call

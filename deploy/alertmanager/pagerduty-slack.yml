@@ -18,6 +18,13 @@ route:
       group_by: [alertname, safezone_fleet]
       group_interval: 30s
       repeat_interval: 30s
+    # A rule with this label, as the examples have some, wakes nobody. Its alerts are grouped as pages are.
+    - matchers: [severity = ticket]
+      receiver: tickets
+      routes:
+        - matchers: [safezone_storm != ""]
+          group_by: [alertname, rule, safezone_storm, safezone_fleet]
+          group_interval: 1m
     # From the fifth page of a rule within a minute, they share this label. They page at once, and then get an update a minute.
     - matchers: [safezone_storm != ""]
       receiver: on-call

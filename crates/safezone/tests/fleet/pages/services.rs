@@ -210,3 +210,22 @@ async fn a_lone_customer_is_an_incident_of_its_own_and_a_sites_storm_is_one_that
     assert_eq!((&ticket["title"], services.open_incidents().len()), (&json!("SafezoneSiteMissing"), 3));
     Ok(())
 }
+
+#[test]
+fn the_shipped_routes_send_a_rule_that_is_marked_as_a_ticket_to_tickets_and_any_other_to_on_call() {
+    for file in ["alertmanager.yml", "pagerduty-slack.yml"] {
+        let routes = format!("--config.file={}/../../deploy/alertmanager/{file}", env!("CARGO_MANIFEST_DIR"));
+        for (severity, receiver) in [("severity=ticket", "tickets"), ("severity=page", "on-call")] {
+            for labels in [
+                &["alertname=errors"][..],
+                &["alertname=errors", "safezone_storm=now"],
+                &["alertname=SafezoneMissedIncidents"],
+            ] {
+                let mut amtool = Command::new("amtool");
+                amtool.args(["config", "routes", "test", &routes, "rule=errors", severity]).args(labels);
+                let chosen = String::from_utf8(amtool.output().unwrap().stdout).unwrap();
+                assert_eq!(chosen.trim(), receiver, "{file}: {severity} {labels:?}");
+            }
+        }
+    }
+}
