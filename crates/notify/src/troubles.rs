@@ -195,7 +195,7 @@ impl Inspector {
         self.new_until_ms = Some(new_until_ms);
         for live in health.view.rules.iter().filter(|live| live.unconfirmed) {
             let Some(rule) = rules.get(&live.name) else { continue };
-            let unseen = evidence::names(&stored.fleet, &[&live.missing[..], &live.excluded].concat());
+            let unseen = evidence::names(&stored.fleet, &live.unseen);
             troubles.add(Trouble::seen(unconfirmed(now_ms, rule, &unseen), 0));
         }
         // A rule is left out of the view while its many changes are being stored, and has not been seen to be certain.

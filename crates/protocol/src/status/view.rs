@@ -113,6 +113,8 @@ pub struct RuleView {
     pub mode: Mode,
     /// Whether unseen sites alone have kept one of its alerts from paging for a lease.
     pub unconfirmed: bool,
+    /// The sites that are away, or lack input, among those that such alerts count. Only the leader's own view has them.
+    pub unseen: Vec<SiteId>,
     /// What lets the next leader go on serving a keyed rule's statuses while it takes its first round.
     pub handover: Option<Handover>,
     /// For how long it may be served after the end of its view, which comes as the first rule lapses.

@@ -139,3 +139,19 @@ fn an_edit_of_unseen_for_alone_shortens_or_prolongs_an_explanation() {
         }
     }
 }
+
+#[test]
+fn the_ticket_names_the_unseen_sites_of_its_own_region_alone() {
+    let [config, _] = totals("above = 10\nby = ['site.region']");
+    let mut stage = staged(&config, [-500, 100, 0]);
+    stage.edit_fleet(|fleet| {
+        for (site, region) in fleet.sites.iter_mut().zip(["eu", "eu", "us"]) {
+            site.labels.insert("region".into(), region.into());
+        }
+    });
+    stage.run(15_000);
+    stage.cut_off.extend([(0, 0), (2, 0)]);
+    stage.run(25_000);
+    let (coordinator, now) = stage.coordinator(0);
+    assert_eq!(coordinator.view(now).unwrap().rules[0].unseen, [safezone_protocol::SiteId(0)]);
+}

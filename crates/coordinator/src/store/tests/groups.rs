@@ -75,6 +75,7 @@ pub fn view_of(stored: &Stored, rules: &[&str]) -> View {
         estimate: None,
         mode: Mode::Zone,
         unconfirmed: false,
+        unseen: Vec::new(),
         handover: None,
         extra_ms: 0,
     };

@@ -227,6 +227,7 @@ impl Story {
             estimate: None,
             mode: Mode::Zone,
             unconfirmed: self.is_unconfirmed,
+            unseen: Vec::new(),
             handover: None,
             extra_ms: 0,
         };
