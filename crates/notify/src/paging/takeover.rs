@@ -1,5 +1,7 @@
 //! What a new leader does about the cells that it finds: its flags may name other receivers, and the store may have been restored.
 
+use safezone_protocol::Origin;
+
 use super::book::{ALERTMANAGER, Book, Receiver};
 use super::page::{FIRST_TICKET, Ids};
 use super::saved::Cells;
@@ -49,7 +51,8 @@ pub(super) fn set_receivers(book: &mut Book, now_ms: u64, named: &[String], move
 /// Takes in that the `cells` which the book was filled from are of an earlier generation, or of another fleet.
 pub(super) fn begin_generation(book: &mut Book, now_ms: u64, cells: &Cells) {
     let generation = book.stored.generation().clone();
-    let is_fork = !generation.is_restore() && ![0, generation.fleet.0].contains(&cells.fleet_id);
+    let is_of_another_fleet = !generation.is_restore() && ![0, generation.fleet.0].contains(&cells.fleet_id);
+    let is_fork = generation.origin == Origin::Fork || is_of_another_fleet;
     let mut missed = Vec::new();
     for (rule, shelf) in &mut book.shelves {
         let mut older = &shelf.open | &shelf.ended;

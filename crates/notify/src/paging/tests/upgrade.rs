@@ -129,3 +129,19 @@ fn every_page_that_waited_in_the_queue_is_delivered_under_its_labels_and_its_id_
     let cells = &story.paging.notes().unwrap().cells;
     assert_eq!(Vec::from_iter(&cells.account("narrow", book::ALERTMANAGER).unwrap().unheard), [2, 4, 5]);
 }
+
+#[test]
+fn a_fork_resolves_none_of_the_pages_in_these_notes() {
+    let mut story = with_keys_firing(1);
+    let stored = &mut story.news.stored;
+    stored.alerts = Default::default();
+    Arc::make_mut(&mut stored.lineage).generation = safezone_protocol::Generation {
+        fleet: safezone_protocol::FleetId(8),
+        began: Epoch::start_of(Term(2)),
+        origin: safezone_protocol::Origin::Fork,
+        review: safezone_protocol::Review::Done,
+    };
+    let note = json!({"epoch": 1, "alerts": [page_of(1, None)], "last_page": 1, "outboxes": {receiver(): {"pages": []}}});
+    story.upgrade(&[("pages", note)]);
+    story.expect(1, "", &[]);
+}
