@@ -32,6 +32,11 @@ impl Entry {
         Self { rank: Rank::new(Class::Unanswered, moment_ms, 0), ..self }
     }
 
+    /// When it opened or ended.
+    pub fn moment_ms(self) -> u64 {
+        self.rank.moment_ms.0
+    }
+
     pub fn event(self) -> Event {
         Event { id: self.id, is_end: self.is_end }
     }
@@ -72,8 +77,11 @@ impl Queue {
         is_whole
     }
 
-    /// The next to leave. While few wait, that is the oldest.
-    pub fn first(&self) -> Option<Entry> {
+    /// The next to leave. While few wait and `are_stuck` is false, that is the oldest. Otherwise the newest go first.
+    pub fn first(&self, are_stuck: bool) -> Option<Entry> {
+        if are_stuck {
+            return self.entries.iter().take(FEW).min_by_key(|it| it.rank.moment_ms).copied();
+        }
         if self.entries.len() > FEW {
             return self.entries.first().copied();
         }

@@ -74,6 +74,10 @@ impl Lane {
             [&wanted.firing - &self.fired - &self.refused, &wanted.resolved - &self.closed - &self.refused];
         self.lacks = [owed[0].len(), owed[1].len()];
         owed[0] -= &self.doubted;
+        // A replica that has restarted would take the rule for resolved, if resolutions were all that it had.
+        if !self.doubted.is_disjoint(&wanted.firing) {
+            owed[1].remove_range(..FIRST_TICKET);
+        }
         let may_ask =
             book.rule(rule).is_some_and(|it| it.is_grouped() && it.labels.contains_key(EVERY_MINUTE.0));
         let is_held = |page: &Page, entry: Entry| {
@@ -95,7 +99,7 @@ impl Lane {
     /// The next thing that the replica lacks. It is queued again unless it is taken.
     fn next_news(&mut self, shelf: &Shelf, wanted: &Wanted) -> Option<Event> {
         loop {
-            let entry @ Entry { id, is_end, subject, .. } = self.queue.first()?;
+            let entry @ Entry { id, is_end, subject, .. } = self.queue.first(false)?;
             self.queue.remove(&entry);
             let (wanted_so, told) =
                 if is_end { (&wanted.resolved, &self.closed) } else { (&wanted.firing, &self.fired) };

@@ -2,10 +2,11 @@
 //!
 //! One alert's pages leave in order and one at a time. Each waits until the store has the answer to the last, so that a new
 //! leader's repeat never undoes a later page. An alert whose page fails is set aside, and the others go on.
+//! Pages that open together often fail together, so after a failure the newest page is tried first.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use super::Outcome;
+use super::{Outcome, Pick};
 use crate::paging::page::{Ids, Subject};
 use crate::paging::queue::{Entry, Queue};
 use crate::paging::shelf::{Account, Event, FEW, Shelf};
@@ -22,6 +23,10 @@ const HANGING_PAUSES_MS: [u64; 2] = [10_000, 60_000];
 /// The pause after a new page that was refused. That page is known not to have arrived, so trying many costs nothing later.
 const REFUSED_PAUSE_MS: u64 = 5;
 
+/// So many new pages in a row may fail otherwise before that is taken for an outage. Each of them may have arrived, so no
+/// summary can stand for it.
+const QUICK_STREAK: u32 = 1000;
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Failure {
     tries: u32,
@@ -29,6 +34,20 @@ struct Failure {
     /// How many pages the receiver had taken when this one first failed, and when it last did.
     first_deliveries: u64,
     deliveries: u64,
+    /// The page, if the receiver has never said more than that it is unavailable.
+    unavailable: Option<Event>,
+}
+
+/// What a lane may send at its turn.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    /// The pages in a request.
+    pub most: usize,
+    pub may_retry: bool,
+    /// Whether one of its requests has long been unanswered.
+    pub is_hanging: bool,
+    /// Whether no other request can leave after this one. That place is kept for a page that is newer than all that were tried.
+    pub is_last: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -41,13 +60,17 @@ pub(super) struct Lane {
     failed: HashMap<Subject, Failure>,
     /// Those that are not being tried just now, by their tries and then by when they are due.
     retries: BTreeSet<(u32, u64, Subject)>,
+    /// The alerts whose failure has been put down to an outage once. Their next failure is their own.
+    requeued: HashSet<Subject>,
     /// The alerts whose last page was taken, each with the number of the first note that says so.
     unrecorded: Vec<(u64, Subject)>,
     /// How many new pages have failed in a row.
     streak: u32,
+    /// When the newest page that has left opened or ended.
+    newest_ms: u64,
     fresh_due_ms: u64,
     retry_due_ms: u64,
-    /// Retries and new pages take turns.
+    /// In a storm, retries and new pages take turns.
     has_retried: bool,
 }
 
@@ -67,22 +90,33 @@ impl Lane {
         }
     }
 
+    fn has_fresh(&self, now_ms: u64) -> bool {
+        now_ms >= self.fresh_due_ms && self.queue.len() > 0
+    }
+
+    /// Whether it has pages that have not been tried, and that go before any retry. The rest of a storm would hold
+    /// retries up for too long.
+    pub fn has_untried(&self, now_ms: u64) -> bool {
+        let has_news = || self.queue.first(false).is_some_and(|it| it.moment_ms() > self.newest_ms);
+        self.has_fresh(now_ms) && (self.is_short() || has_news())
+    }
+
     /// Takes at `most` so many events, each of another alert, and each one that `may_leave`.
     pub fn next(
         &mut self,
         now_ms: u64,
-        most: usize,
+        Turn { most, may_retry, is_hanging, is_last }: Turn,
         (shelf, account): (&Shelf, &Account),
-        mut may_leave: impl FnMut(Subject, Event) -> bool,
+        mut may_leave: impl FnMut(Event) -> bool,
     ) -> Vec<(Subject, Event)> {
-        let has_fresh = now_ms >= self.fresh_due_ms && self.queue.len() > 0;
-        let is_retrys_turn =
-            !(std::mem::take(&mut self.has_retried) && has_fresh) && now_ms >= self.retry_due_ms;
+        let has_fresh = self.has_fresh(now_ms);
+        let gives_way = (std::mem::take(&mut self.has_retried) && has_fresh) || self.has_untried(now_ms);
+        let is_retrys_turn = may_retry && !is_last && !gives_way && now_ms >= self.retry_due_ms;
         while let Some(retry) =
             self.retries.iter().find(|it| it.1 <= now_ms).copied().filter(|_| is_retrys_turn)
         {
             let (subject, event) = (retry.2, shelf.next_event(account, retry.2));
-            if event.is_some_and(|event| !may_leave(subject, event)) {
+            if event.is_some_and(|event| !may_leave(event)) {
                 break;
             }
             self.retries.remove(&retry);
@@ -95,14 +129,20 @@ impl Lane {
         }
         // While the receiver fails, no more batches are broken up.
         let (most, mut events) = (if self.streak > 0 { 1 } else { most }, Vec::new());
+        let mut moment_ms = None;
         while let Some(entry @ Entry { subject, .. }) =
-            self.queue.first().filter(|_| has_fresh && events.len() < most)
+            self.queue.first(is_hanging || self.streak > 0).filter(|_| has_fresh && events.len() < most)
         {
             if let Some(event) = shelf.next_event(account, subject).filter(|_| !self.busy.contains(&subject))
             {
-                if !may_leave(subject, event) {
+                // A new page must not share the fate of the older ones that may hang.
+                let is_apart = is_hanging && *moment_ms.get_or_insert(entry.moment_ms()) != entry.moment_ms();
+                let is_old =
+                    is_last && is_hanging && events.is_empty() && entry.moment_ms() <= self.newest_ms;
+                if is_apart || is_old || !may_leave(event) {
                     break;
                 }
+                self.newest_ms = self.newest_ms.max(entry.moment_ms());
                 self.busy.insert(subject);
                 events.push((subject, event));
             }
@@ -113,18 +153,29 @@ impl Lane {
 
     pub fn note_taken(&mut self, subject: Subject, note: u64) {
         self.failed.remove(&subject);
+        self.requeued.remove(&subject);
         self.unrecorded.push((note, subject));
         (self.streak, self.fresh_due_ms) = (0, 0);
     }
 
     /// The receiver takes pages again, after so many `deliveries`. Those that have failed only since may have failed for no fault of their own.
+    /// So they are due at once, and those that met an outage get back their places in the queue.
     pub fn note_return(&mut self, deliveries: u64) {
         let is_due = |it: &(_, _, Subject)| self.failed[&it.2].first_deliveries == deliveries;
         let due = Vec::from_iter(self.retries.extract_if(.., is_due));
         if !due.is_empty() {
             (self.fresh_due_ms, self.retry_due_ms) = (0, 0);
         }
-        self.retries.extend(due.into_iter().map(|(tries, _, subject)| (tries, 0, subject)));
+        for (tries, _, subject) in due {
+            if let Some(event) = self.failed[&subject].unavailable.filter(|_| self.requeued.insert(subject)) {
+                self.failed.remove(&subject);
+                self.busy.remove(&subject);
+                self.queue.put_back(event);
+                (self.version, self.streak) = (None, 0);
+            } else {
+                self.retries.insert((tries, 0, subject));
+            }
+        }
     }
 
     /// Whether its pages wait for no storm.
@@ -133,18 +184,27 @@ impl Lane {
     }
 
     /// The request with these alerts has failed. The receiver has taken so many `deliveries` in all.
-    pub fn note_failure(&mut self, now_ms: u64, subjects: &[Subject], outcome: Outcome, deliveries: u64) {
-        if self.failed.contains_key(&subjects[0]) {
+    pub fn note_failure(&mut self, now_ms: u64, picks: &[Pick], outcome: Outcome, deliveries: u64) {
+        if self.failed.contains_key(&picks[0].0) {
             self.retry_due_ms = now_ms + FIRST_PAUSE_MS;
         } else {
-            let doubled = (FIRST_PAUSE_MS << self.streak.min(8)).min(LONGEST_PAUSE_MS);
-            self.fresh_due_ms =
-                now_ms + if matches!(outcome, Outcome::Refused(_)) { REFUSED_PAUSE_MS } else { doubled };
+            self.fresh_due_ms = now_ms
+                + match outcome {
+                    Outcome::Refused(_) => REFUSED_PAUSE_MS,
+                    _ if self.streak >= QUICK_STREAK => LONGEST_PAUSE_MS,
+                    _ => 0,
+                };
             self.streak += 1;
         }
-        for &subject in subjects {
-            let first = Failure { first_deliveries: deliveries, deliveries, ..Failure::default() };
+        for &(subject, event) in picks {
+            let first = Failure {
+                first_deliveries: deliveries,
+                deliveries,
+                unavailable: Some(event),
+                ..Failure::default()
+            };
             let failure = self.failed.entry(subject).or_insert(first);
+            failure.unavailable = failure.unavailable.filter(|_| outcome == Outcome::Unavailable);
             let [least, most] = match outcome {
                 Outcome::TimedOut if deliveries > failure.deliveries => HANGING_PAUSES_MS,
                 _ if failure.tries < QUICK_TRIES => [FIRST_PAUSE_MS; 2],

@@ -5,14 +5,14 @@
 
 mod lane;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use safezone_protocol::timing::PROMISE_MS;
 use safezone_protocol::{Epoch, Now};
 
-use self::lane::Lane;
+use self::lane::{Lane, Turn};
 use super::book::Book;
 use super::page::{FIRST_TICKET, Subject};
 use super::saved::Cells;
@@ -70,6 +70,7 @@ struct Request {
     /// Each with whether an earlier request may have delivered it.
     events: Vec<(Subject, Event, bool)>,
     left_ms: u64,
+    epoch: Epoch,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -79,7 +80,8 @@ pub(super) struct Outbox {
     lanes: BTreeMap<String, Lane>,
     /// The rule whose page was tried last.
     turn: String,
-    /// By their numbers. They share an epoch, since the receiver may take them in any order.
+    /// By their numbers. They share an epoch, since the receiver may take them in any order, and drops a page with a lower
+    /// one than it has seen. So one that a later epoch has overtaken is made again, whatever its answer.
     open: BTreeMap<u64, Request>,
     requests: u64,
     /// The receiver may have seen this epoch, so no page may leave with a lower one.
@@ -88,7 +90,7 @@ pub(super) struct Outbox {
     is_draining: bool,
     /// The pages that were given up with that epoch. They may still arrive, and only a later epoch shows that they are older
     /// than their alerts' next pages.
-    given_up: Vec<Pick>,
+    given_up: HashMap<Subject, Event>,
     is_failing: bool,
     due_ms: u64,
     deliveries: u64,
@@ -110,10 +112,15 @@ impl Outbox {
         (waiting.sum(), self.lanes.values().map(|lane| lane.failed() as u64).sum())
     }
 
+    /// How many of the open requests are not slow yet.
+    fn at_work(&self, now_ms: u64) -> usize {
+        self.open.values().filter(|it| now_ms < it.left_ms + SLOW_MS).count()
+    }
+
     /// The number and the pages of a request to make now. `notes` are the stored cells, and any that are on their way.
     pub fn next(&mut self, book: &mut Book, now: Now, notes: &[&Cells]) -> Option<(u64, Vec<Page>)> {
-        let (Capacity { batch, concurrency }, now_ms) = (self.capacity, now.steady_ms);
-        let at_work = self.open.values().filter(|it| now_ms < it.left_ms + SLOW_MS).count();
+        let (concurrency, now_ms) = (self.capacity.concurrency, now.steady_ms);
+        let at_work = self.at_work(now_ms);
         let is_full = at_work >= concurrency || self.open.len() >= concurrency + SLOW_MAX;
         self.is_draining &= at_work > 0;
         if is_full || self.is_draining || now_ms < self.due_ms {
@@ -125,27 +132,62 @@ impl Outbox {
         let is_owed =
             |shelf: &Shelf| shelf.owed(&self.receiver) > 0 || shelf.open.max() >= Some(FIRST_TICKET);
         let rules = rules.filter(|(_, shelf)| shelf.accounts.contains_key(&self.receiver) && is_owed(shelf));
-        for rule in Vec::from_iter(rules.map(|(rule, _)| rule.clone())) {
-            self.note_storm(book, now.unix_ms, &rule);
+        let rules = Vec::from_iter(rules.map(|(rule, _)| rule.clone()));
+        if self.has_retries_and_untried(book, now_ms, &rules) {
+            let untried = self.next_of(book, now, notes, &rules, false);
+            if untried.is_some() || self.is_draining {
+                return untried;
+            }
+        }
+        self.next_of(book, now, notes, &rules, true)
+    }
+
+    fn has_retries_and_untried(&mut self, book: &Book, now_ms: u64, rules: &[String]) -> bool {
+        self.lanes.values().any(|lane| lane.failed() > 0)
+            && rules.iter().any(|rule| {
+                let (shelf, lane) = (&book.shelves[rule], self.lanes.entry(rule.clone()).or_default());
+                lane.refresh(shelf, &shelf.accounts[&self.receiver]);
+                lane.has_untried(now_ms)
+            })
+    }
+
+    /// The same, from the first of these rules that has a page to send.
+    fn next_of(
+        &mut self,
+        book: &mut Book,
+        now: Now,
+        notes: &[&Cells],
+        rules: &[String],
+        may_retry: bool,
+    ) -> Option<(u64, Vec<Page>)> {
+        let (Capacity { batch, concurrency }, now_ms) = (self.capacity, now.steady_ms);
+        let (at_work, is_last) = (self.at_work(now_ms), self.open.len() + 1 == concurrency + SLOW_MAX);
+        for rule in rules {
+            self.note_storm(book, now.unix_ms, rule);
             // A receiver may be slow with every page. More of one rule's would then only queue there.
             let hangs_ms = SLOW_MS.max(2 * self.took_ms.front().unwrap_or(&SLOW_MS));
-            let is_at_work = |it: &&Request| it.rule == rule && now_ms < it.left_ms + hangs_ms;
-            if self.open.values().filter(is_at_work).count() >= concurrency {
+            let own = || self.open.values().filter(|it| it.rule == *rule);
+            let hanging = own().filter(|it| now_ms >= it.left_ms + hangs_ms).count();
+            if own().count() - hanging >= concurrency {
                 continue;
             }
-            let (shelf, lane) = (&book.shelves[&rule], self.lanes.entry(rule.clone()).or_default());
+            let (shelf, lane) = (&book.shelves[rule], self.lanes.entry(rule.clone()).or_default());
             let account = &shelf.accounts[&self.receiver];
             lane.refresh(shelf, account);
-            let may_leave = |subject: Subject, event: Event| {
-                let is_saved = notes.iter().all(|note| note.lets_leave(book, &rule, &self.receiver, event));
+            let may_leave = |event: Event| {
+                let is_saved = notes.iter().all(|note| note.lets_leave(book, rule, &self.receiver, event));
                 self.needs_note |= !is_saved;
                 self.is_draining |= is_saved && at_work > 0 && shelf.order(event).0 > self.epoch;
-                let may_be_undone = self.given_up.iter().any(|it| it.0 == subject && it.1 != event);
-                is_saved && !self.is_draining && !may_be_undone
+                is_saved && !self.is_draining
             };
-            let events = lane.next(now_ms, batch, (shelf, account), may_leave);
+            let events = lane.next(
+                now_ms,
+                Turn { most: batch, may_retry, is_hanging: hanging > 0, is_last },
+                (shelf, account),
+                may_leave,
+            );
             if !events.is_empty() {
-                return Some(self.begin(book, now_ms, rule, &events));
+                return Some(self.begin(book, now_ms, rule.clone(), &events));
             }
         }
         None
@@ -163,10 +205,15 @@ impl Outbox {
     }
 
     fn begin(&mut self, book: &mut Book, now_ms: u64, rule: String, events: &[Pick]) -> (u64, Vec<Page>) {
-        if self.open.is_empty() {
+        let may_be_undone = |(of, event): &Pick| self.given_up.get(of).is_some_and(|it| it != event);
+        if self.open.is_empty() || events.iter().any(may_be_undone) {
             let own = events.iter().map(|(_, event)| book.shelves[&rule].order(*event).0).max();
             // Requests that leave side by side take an epoch that does for all that wait.
-            self.epoch = self.epoch.max(own.filter(|_| self.capacity.concurrency == 1).unwrap_or(book.epoch));
+            let epoch = own.filter(|_| self.capacity.concurrency == 1).unwrap_or(book.epoch);
+            if epoch > self.epoch {
+                self.epoch = epoch;
+                self.given_up.clear();
+            }
         }
         let page = |(_, it): &Pick| Some(Page::of(*it, self.epoch, Arc::new(book.alert(&rule, *it)?)));
         let pages = events.iter().filter_map(page).collect();
@@ -174,20 +221,23 @@ impl Outbox {
         let events = events.iter().map(|&(of, it)| (of, it, it.is_end || !tried.insert(it.id))).collect();
         self.turn.clone_from(&rule);
         self.requests += 1;
-        self.open.insert(self.requests, Request { rule, events, left_ms: now_ms });
+        self.open.insert(self.requests, Request { rule, events, left_ms: now_ms, epoch: self.epoch });
         (self.requests, pages)
     }
 
     /// Takes in what became of a request. The next note to be made has the number `note`.
     pub fn settle(&mut self, book: &mut Book, now_ms: u64, request: u64, outcome: Outcome, note: u64) {
-        let Some(Request { rule, events, left_ms }) = self.open.remove(&request) else { return };
+        let Some(Request { rule, events, left_ms, epoch }) = self.open.remove(&request) else { return };
+        let outcome =
+            if outcome == Outcome::Taken && epoch < self.epoch { Outcome::Unavailable } else { outcome };
+        let picks = Vec::from_iter(events.iter().map(|(subject, event, _)| (*subject, *event)));
         if std::mem::replace(&mut self.is_failing, outcome != Outcome::Taken) && outcome == Outcome::Taken {
             self.lanes.values_mut().for_each(|lane| lane.note_return(self.deliveries));
         }
         let (lane, account) =
             (self.lanes.entry(rule.clone()).or_default(), book.account(&rule, &self.receiver));
         if outcome == Outcome::TimedOut {
-            self.given_up.extend(events.iter().map(|(subject, event, _)| (*subject, *event)));
+            self.given_up.extend(picks.iter().copied().filter(|_| epoch == self.epoch));
         } else {
             self.took_ms.push_front((now_ms - left_ms).max(1));
             while self.took_ms.len() > ANSWERS_KEPT
@@ -196,7 +246,6 @@ impl Outbox {
                 self.took_ms.pop_back();
             }
         }
-        self.given_up.retain(|_| !self.open.is_empty());
         if outcome == Outcome::Taken {
             for &(subject, event, _) in &events {
                 account.acknowledge(event);
@@ -212,7 +261,7 @@ impl Outbox {
         for (_, event, was_tried) in &events {
             (matches!(outcome, Outcome::Refused(_)) && !was_tried).then(|| account.tried.remove(event.id));
         }
-        lane.note_failure(now_ms, &Vec::from_iter(events.iter().map(|it| it.0)), outcome, self.deliveries);
+        lane.note_failure(now_ms, &picks, outcome, self.deliveries);
         if outcome == Outcome::Unavailable {
             self.due_ms = now_ms + UNAVAILABLE_PAUSE_MS;
         }

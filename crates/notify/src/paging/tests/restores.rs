@@ -176,3 +176,18 @@ fn a_webhook_that_no_flag_named_at_the_restore_is_told_of_it_when_it_is_back() {
     world.settle();
     assert!(world.told().contains(&"-SafezoneGeneration".into()), "{:?}", world.told());
 }
+
+#[test]
+fn after_a_cold_start_alertmanager_gets_no_resolution_of_a_rule_before_its_open_pages() {
+    let mut world = World::new();
+    world.turn("keyed", 0..2);
+    world.turn("other", 0..1);
+    world.settle();
+    world.restart_all();
+    world.posts.clear();
+    world.turn("keyed", 0..1);
+    world.turn("other", 0..1);
+    world.run(6000);
+    let posted = world.posts.iter().flatten().map(|it| describe(it));
+    assert_eq!(Vec::from_iter(posted.take(3)), ["-other 0", "+keyed 1", "-keyed 0"]);
+}

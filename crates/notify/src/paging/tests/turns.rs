@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use proptest::test_runner::{RngAlgorithm, TestRng};
 use safezone_rules::table::Table;
 
 use super::world::{Answer, DOWN, REFUSES, World, alert_id, always};
@@ -214,4 +215,110 @@ fn a_request_that_was_given_up_has_a_lower_epoch_than_its_alerts_next_page_altho
     let [given_up, _, resolution] = Vec::from_iter(epochs)[..] else { panic!("{:?}", world.heard) };
     assert!(given_up < resolution, "were the first request to arrive last, it would open the alert again");
     world.assert_right(&BTreeSet::new());
+}
+
+/// The receiver gives this answer to the pages of the keyed rule's first so many keys, and takes the others.
+fn failing_below(keys: usize, answer: Answer) -> Box<dyn Fn(&Alert) -> Answer> {
+    Box::new(move |alert| {
+        let key = alert.labels.get("key").filter(|_| alert.rule() == "keyed");
+        if key.is_some_and(|it| it.parse::<usize>().unwrap() < keys) { answer } else { Answer::Takes }
+    })
+}
+
+const HANGS: Answer = Answer::Fails(Outcome::TimedOut);
+
+#[test]
+fn a_page_that_timed_out_once_holds_up_nothing_while_another_rules_pages_hang() {
+    let mut world = World::new();
+    world.webhook = always(HANGS);
+    world.turn("other", 0..1);
+    world.run(100);
+    world.webhook = failing_below(20, HANGS);
+    world.turn("keyed", 0..20);
+    world.run(30_000);
+    assert!(world.told().contains(&"+other 0".into()));
+    for (key, page) in [(0, "-other 0"), (1, "+other 1")] {
+        world.turn("other", key..key + 1);
+        world.run(1100);
+        assert!(world.told().contains(&page.into()), "{:?}", world.told());
+    }
+    world.settle();
+    world.assert_right(&BTreeSet::new());
+}
+
+#[test]
+fn a_slow_request_that_a_later_epoch_has_overtaken_is_made_again_since_the_receiver_may_drop_it() {
+    let mut world = World::new();
+    world.webhook = always(HANGS);
+    world.turn("other", 0..1);
+    world.run(4000);
+    (world.webhook, world.answer_ms) = (always(Answer::Takes), 4000);
+    world.turn("plain", 0..1);
+    world.run(500);
+    world.answer_ms = 10;
+    world.run(1500);
+    world.turn("other", 0..1);
+    world.run(1100);
+    let resolved = world.heard.iter().find(|it| describe(&it.alert) == "-other 0").expect("it waits").epoch;
+    world.settle();
+    let last = world.heard.iter().rfind(|it| describe(&it.alert) == "+plain").unwrap();
+    assert!(last.epoch >= resolved, "{:?}", world.heard);
+}
+
+#[test]
+fn pages_that_a_proxy_fails_hold_up_no_other_that_opened_with_them() {
+    let mut world = World::new();
+    (world.step_ms, world.answer_ms) = (1, 1);
+    world.webhook =
+        Box::new(|alert| if alert.labels.get("key") == Some("30") { Answer::Takes } else { DOWN });
+    world.turn("keyed", 0..60);
+    world.run(1500);
+    assert!(world.told().contains(&"+keyed 30".into()));
+}
+
+#[test]
+fn the_pages_that_failed_in_an_outage_go_in_batches_again_once_it_is_over() {
+    let mut world = World::with(Capacity { batch: 500, concurrency: 1 }, 50_000);
+    world.webhook = always(DOWN);
+    world.turn("keyed", 0..2000);
+    world.run(30_000);
+    (world.webhook, world.answer_ms) = (always(Answer::Takes), 100);
+    world.run(2000);
+    assert_eq!(world.told().len(), 2000);
+}
+
+/// Some keys' pages fail in one way. Other pages of that rule and of others open and end meanwhile, a few seconds apart.
+#[test]
+fn whatever_the_receiver_does_with_some_groups_pages_the_later_pages_of_others_keep_their_deadline() {
+    for seed in 0..60_u64 {
+        let mut dice = TestRng::from_seed(RngAlgorithm::ChaCha, &[seed.to_le_bytes(); 4].concat());
+        let answer = [DOWN, REFUSES, HANGS, Answer::TakesSilently][dice.random_range(0..4)];
+        let (batch, concurrency) = ([1, 1, 20][dice.random_range(0..3)], [1, 4][dice.random_range(0..2)]);
+        let (mut world, failing) =
+            (World::with(Capacity { batch, concurrency }, 50_000), [3, 25, 60, 300][dice.random_range(0..4)]);
+        world.webhook = failing_below(failing, answer);
+        world.turn("keyed", 0..failing);
+        for _ in 0..20 {
+            world.run(dice.random_range(1..5000));
+            let (rule, key) = (["keyed", "other"][dice.random_range(0..2)], 1000 + dice.random_range(0..4));
+            let page = format!("{}{rule} {key}", if world.fires(&alert_id(rule, key)) { '-' } else { '+' });
+            let before = world.heard.len();
+            world.turn(rule, key..key + 1);
+            world.run(2100);
+            let is_heard = world.heard[before..].iter().any(|it| describe(&it.alert) == page);
+            assert!(is_heard, "seed {seed}: {page} waits beside {failing} pages that get {answer:?}");
+        }
+    }
+}
+
+/// Nothing tells it from them before it is tried, and a page that hangs takes a second to show that.
+#[test]
+#[should_panic = "it waits"]
+fn a_page_that_opens_together_with_many_that_hang_keeps_its_deadline() {
+    let mut world = World::new();
+    world.webhook =
+        Box::new(|alert| if alert.labels.get("key") == Some("12") { Answer::Takes } else { HANGS });
+    world.turn("keyed", 0..25);
+    world.run(3000);
+    assert!(world.told().contains(&"+keyed 12".into()), "it waits");
 }
