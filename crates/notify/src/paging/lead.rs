@@ -86,7 +86,7 @@ impl PagingState {
         self.tickets = Tickets::inherit(writing.waits.clone());
         let is_new_generation = cells.generation != book.generation();
         if is_new_generation {
-            takeover::begin_generation(book, now_ms, cells);
+            takeover::begin_generation(book, cells);
         }
         for (rule, receiver, ids) in lost {
             summaries::count_missed(book, now_ms, &rule, &receiver, &ids);

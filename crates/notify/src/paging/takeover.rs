@@ -5,7 +5,6 @@ use safezone_protocol::Origin;
 use super::book::{ALERTMANAGER, Book, Receiver};
 use super::page::{FIRST_TICKET, Ids};
 use super::saved::Cells;
-use super::summaries;
 
 /// A receiver that has not come back by then is gone for good.
 const ABSENT_MAX_MS: u64 = 7 * 24 * 60 * 60 * 1000;
@@ -49,12 +48,11 @@ pub(super) fn set_receivers(book: &mut Book, now_ms: u64, named: &[String], move
 }
 
 /// Takes in that the `cells` which the book was filled from are of an earlier generation, or of another fleet.
-pub(super) fn begin_generation(book: &mut Book, now_ms: u64, cells: &Cells) {
+pub(super) fn begin_generation(book: &mut Book, cells: &Cells) {
     let generation = book.stored.generation().clone();
     let is_of_another_fleet = !generation.is_restore() && ![0, generation.fleet.0].contains(&cells.fleet_id);
     let is_fork = generation.origin == Origin::Fork || is_of_another_fleet;
-    let mut missed = Vec::new();
-    for (rule, shelf) in &mut book.shelves {
+    for shelf in book.shelves.values_mut() {
         let mut older = &shelf.open | &shelf.ended;
         older.remove_range(generation.began.0..FIRST_TICKET);
         if is_fork {
@@ -63,15 +61,10 @@ pub(super) fn begin_generation(book: &mut Book, now_ms: u64, cells: &Cells) {
             continue;
         }
         older.remove_range(FIRST_TICKET..);
-        // A backup cannot say what was delivered after it was made. So its waiting pages are counted in a summary, and only resolved.
-        for (receiver, account) in &mut shelf.accounts {
-            missed.push((rule.clone(), receiver.clone(), &account.unheard & &older));
-            account.unheard -= &older;
-            account.tried -= &older;
+        // A backup cannot say what was delivered after it was made. So its waiting pages are sent, and may be repeats.
+        for account in shelf.accounts.values_mut() {
+            account.tried |= &account.unheard & &older;
         }
-    }
-    for (rule, receiver, ids) in missed {
-        summaries::count_missed(book, now_ms, &rule, &receiver, &ids);
     }
     // A receiver may have had a ticket's resolution since the backup, so each is news again.
     let open = Vec::from_iter(book.open_tickets().map(|(id, it)| (id, it.rule().to_owned())));

@@ -98,9 +98,10 @@ impl Feed {
         for (rule, shelf) in &mut book.shelves {
             let Some(account) = shelf.accounts.get(ALERTMANAGER) else { continue };
             let reworded = std::mem::take(&mut shelf.reworded);
-            let mut firing = (&shelf.open & &account.unsettled) | &account.unheard;
-            // The page of an earlier generation may be long over, so it is only ever resolved.
+            let mut firing = &shelf.open & &account.unsettled;
+            // The page of an earlier generation may be long over, so it is not repeated once it has been heard.
             firing.remove_range(..began);
+            firing |= &account.unheard;
             for lane in self.replicas.iter_mut().filter_map(|it| it.lanes.get_mut(rule)) {
                 lane.changed |= &reworded;
                 lane.doubted = self.doubted.get(rule).cloned().unwrap_or_default();

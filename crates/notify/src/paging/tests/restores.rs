@@ -90,15 +90,21 @@ fn a_webhook_is_told_to_close_the_old_pages_only_once_it_has_every_new_one() {
 }
 
 #[test]
-fn the_pages_that_wait_in_a_backup_are_counted_in_a_summary_and_never_fire() {
-    let mut world = World::new();
-    (world.webhook, world.alertmanager) = (always(DOWN), always(DOWN));
-    world.turn("keyed", 0..3);
-    world.run(100);
-    world.restore(world.disk.clone(), false);
-    world.settle();
-    assert!(!world.told().iter().chain(&world.on_call()).any(|it| it.starts_with("+keyed")));
-    world.assert_right(&BTreeSet::new());
+fn the_pages_that_wait_at_a_restore_fire_and_then_resolve() {
+    for keep_running in [false, true] {
+        let mut world = World::new();
+        (world.webhook, world.alertmanager) = (always(DOWN), always(DOWN));
+        world.turn("keyed", 0..2);
+        world.turn("keyed", 0..1);
+        world.run(500);
+        world.restore(world.disk.clone(), keep_running);
+        world.settle();
+        for (told, key) in [world.told(), world.on_call()].iter().cartesian_product(["keyed 0", "keyed 1"]) {
+            let signs = String::from_iter(told.iter().filter_map(|it| it.strip_suffix(key)));
+            assert_eq!(signs, "+-", "{told:?}");
+        }
+        world.assert_right(&BTreeSet::new());
+    }
 }
 
 #[test]

@@ -81,6 +81,10 @@ pub struct World {
     held: HashMap<Labels, (u64, Arc<Alert>)>,
     pub notified: Vec<Arc<Alert>>,
     told_on_call: HashSet<Labels>,
+    /// The pages that a restored store had as waiting for the webhook, and for Alertmanager. They may have arrived since.
+    may_come_again: [Vec<Epoch>; 2],
+    /// Those that the webhook has had after their ends.
+    came_again: Vec<Epoch>,
     /// The requests that it has had.
     pub posts: Vec<Vec<Arc<Alert>>>,
     /// Every incident there has been, with its rule.
@@ -130,6 +134,8 @@ impl World {
             alertmanager: always(Answer::Takes),
             answer_ms: STEP_MS,
             most_open: 0,
+            may_come_again: Default::default(),
+            came_again: Vec::new(),
             room,
             replicas,
             unsaved,
@@ -289,7 +295,16 @@ impl World {
         self.follow();
         let rules_of =
             |version| RuleSet::parse(self.disk.configs.get(usize::try_from(version - 1).ok()?)?).ok();
-        self.replicas[0].take_over(self.takeover.clone(), rules_of);
+        let (leader, began) = (&mut self.replicas[0], self.disk.stored.generation().began);
+        let is_restored = leader.notes().is_some_and(|it| it.cells.generation != began);
+        leader.take_over(self.takeover.clone(), rules_of);
+        for receiver in leader.book.present().into_iter().filter(|_| is_restored) {
+            let waiting = leader.undelivered(&receiver).unwrap();
+            let firing =
+                waiting.iter().filter(|it| it.alert.is_firing()).filter_map(|it| it.alert.incident_id());
+            self.may_come_again[usize::from(receiver == super::book::ALERTMANAGER)]
+                .extend(firing.filter(|id| *id < began));
+        }
     }
 
     /// The next leaders have these webhooks.
@@ -356,6 +371,11 @@ impl World {
         }
     }
 
+    /// How often an incident may page at the webhook, or at Alertmanager.
+    fn pages_allowed(&self, id: Epoch, is_alertmanager: bool) -> usize {
+        1 + self.may_come_again[usize::from(is_alertmanager)].iter().filter(|it| **it == id).count()
+    }
+
     fn hear(&mut self, page: Page) {
         let alert = &page.alert;
         assert!(
@@ -364,10 +384,13 @@ impl World {
         );
         self.assert_is_true(alert);
         let last = self.last_heard.insert(alert.labels.clone(), alert.clone());
-        assert!(
-            alert.incident.is_none() || !alert.is_firing() || last.is_none_or(|it| it.is_firing()),
-            "{alert:?} fired after its end"
-        );
+        if let Some(id) =
+            alert.incident_id().filter(|_| alert.is_firing() && last.is_some_and(|it| !it.is_firing()))
+        {
+            self.came_again.push(id);
+            let count = self.came_again.iter().filter(|it| **it == id).count();
+            assert!(count < self.pages_allowed(id, false), "{alert:?} fired after its end");
+        }
         if alert.kind == Kind::Generation && !alert.is_firing() {
             self.last_heard.retain(|_, it| !it.is_firing() || it.generation >= alert.generation);
         }
@@ -525,7 +548,10 @@ impl World {
                     .for_each(|id| _ = fired.entry(id).or_default().insert(alert.page_id()));
                 summaries.extend(alert.covers.map(|it| ((alert.rule(), alert.starts_at_unix_ms), it)));
             }
-            assert!(fired.values().all(|ids| ids.len() == 1), "{name} had an incident under two ids");
+            assert!(
+                fired.iter().all(|(id, ids)| ids.len() <= self.pages_allowed(*id, name == "Alertmanager")),
+                "{name} had an incident under two ids"
+            );
             let missed =
                 self.incidents.iter().filter(|(id, _)| !fired.contains_key(id) && !excused.contains(id));
             for rule in missed.clone().map(|(_, rule)| rule).sorted().dedup() {
@@ -547,8 +573,8 @@ impl World {
             .filter(|it| it.is_firing())
             .filter_map(|it| it.incident_id())
             .sorted()
-            .tuple_windows()
-            .filter(|(one, next)| one == next);
+            .dedup_with_count()
+            .filter(|(count, id)| *count > self.pages_allowed(*id, true));
         assert_eq!(Vec::from_iter(repeats), [], "on-call was paged again");
     }
 }
