@@ -198,6 +198,7 @@ pub fn between_peers() -> Vec<PeerMessage> {
         estimate: Some(-2.5),
         mode: Mode::Zone,
         unconfirmed: false,
+        unseen: Vec::new(),
         handover: None,
         extra_ms: 0,
     };
