@@ -2,11 +2,12 @@
 //!
 //! The site's own list is the true one. Each report has its [`digest`], and the leader asks for the list when that is not the
 //! digest of its copy. Two things go the other way: an operator's retirements, and the whole copy if the site's disk has lost
-//! input, since it may have forgotten a source that is dead. No status rests on the copy.
+//! input or the list itself, since it may have forgotten a source that is dead. No status rests on the copy.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -24,6 +25,9 @@ const REPEAT_MS: u64 = 1_000;
 pub const MAX_SOURCES: usize = 65_536;
 /// The longest name that a shipper may give.
 pub const MAX_NAME_BYTES: usize = 256;
+
+/// In place of a [`digest`]: the site has lost its list, and waits for the copy.
+pub const LOST: [u8; 4] = [0xff; 4];
 
 /// How a source is. Messages hold it by the place of its variant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +50,7 @@ pub type List = BTreeMap<String, SourceState>;
 pub fn digest<'a>(list: impl IntoIterator<Item = (&'a String, &'a SourceState)>) -> [u8; 4] {
     let hashes = list.into_iter().map(|(name, state)| xxh3_64_with_seed(name.as_bytes(), *state as u64));
     let [a, b, c, d, ..] = hashes.fold(0, u64::wrapping_add).to_le_bytes();
-    [a, b, c, d]
+    [a, b, c, d].min([0xff, 0xff, 0xff, 0xfe])
 }
 
 /// The names that follow `after`, as many as fit a message, and whether they are the last.
@@ -73,6 +77,10 @@ pub struct Question {
     pub retire: BTreeMap<String, Tick>,
     /// The answer lists the names that follow this one.
     pub after: Option<String>,
+    /// Whether `adopt` is a page of the copy.
+    pub gives_copy: bool,
+    /// Whether the site may lack some of the copy after this question. A leader that does not say never gives it for a lost list.
+    pub withholds_copy: bool,
 }
 
 /// From a site.
@@ -93,9 +101,9 @@ pub fn pack(message: &impl Serialize) -> Opaque {
     Opaque(postcard::to_allocvec(message).expect("a Vec takes any message"))
 }
 
-/// The reverse of [`pack`].
-pub fn unpack<'a, T: Deserialize<'a>>(bytes: &'a Opaque) -> Option<T> {
-    postcard::from_bytes(&bytes.0).ok()
+/// The reverse of [`pack`]. The flags at a [`Question`]'s end are false if its sender did not have them.
+pub fn unpack<T: DeserializeOwned>(bytes: &Opaque) -> Option<T> {
+    postcard::from_bytes(&[&bytes.0[..], &[0; 2]].concat()).ok()
 }
 
 /// What the store keeps of one site.
@@ -152,7 +160,7 @@ impl SiteList {
         if is_new_disk && self.sources.is_empty() {
             (self.log, self.lost_through, self.cursor) = (log, view.lost_through, None);
         }
-        let must_give = is_new_disk && !self.sources.is_empty();
+        let must_give = is_new_disk && !self.sources.is_empty() || input.sources.digest == LOST;
         let is_calm = !must_give && self.retiring.is_empty() && digest(&self.sources) == input.sources.digest;
         if is_calm || self.asked.as_ref().is_some_and(|it| now.steady_ms < it.at_ms + REPEAT_MS) {
             return None;
@@ -173,6 +181,8 @@ impl SiteList {
             adopt: adopt.into_iter().filter(|(name, _)| !self.retiring.contains_key(name)).collect(),
             retire: self.retiring.iter().take(PAGE).map(|(name, tick)| (name.clone(), *tick)).collect(),
             after: self.cursor.clone(),
+            gives_copy: must_give,
+            withholds_copy: !is_last,
         };
         let giving = must_give.then_some((view.lost_through, is_last));
         // An answer to an earlier copy of the same question is as good, or a slow line would never deliver one.

@@ -3,7 +3,7 @@
 use safezone_protocol::{Gap, Gaps, Part, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::weights::Shares;
+use super::shares::Shares;
 
 /// Shares are rounded, and two of a tenth must not exceed a fifth.
 const ROUNDING: f64 = 1e-9;

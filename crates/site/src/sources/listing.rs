@@ -49,6 +49,7 @@ impl Sources {
         let Some(source) = self.by_name.remove(name) else { return false };
         tracing::info!(source = name, "a source has been retired");
         self.holes.retain(|hole| hole.source != source.id);
+        self.note_departure();
         self.retired.extend(source.processes().last());
         self.retired.drain(..self.retired.len().saturating_sub(MAX_RETIRED));
         self.note_news();
@@ -57,7 +58,7 @@ impl Sources {
 
     /// Does what the leader says, and gives a page of the list.
     pub fn answer(&mut self, tick: Tick, question: Question) -> Answer {
-        let before = self.saving.news;
+        let (before, gives_copy) = (self.saving.news, question.gives_copy);
         for (name, state) in question.adopt {
             let has_room = self.by_name.len() < MAX_SOURCES;
             match self.by_name.get_mut(&name) {
@@ -75,6 +76,9 @@ impl Sources {
                 None => {}
             }
         }
+        if !question.withholds_copy && self.unlisted_since.take().is_some() {
+            self.note_news();
+        }
         for (name, asked) in question.retire {
             // One that has spoken since is not dead, and would only lose its weights.
             if self
@@ -89,6 +93,9 @@ impl Sources {
             self.saving.ordered = self.saving.news;
         }
         let (page, is_last) = source_lists::page(&self.by_name, question.after.as_deref(), |it| it.listed);
-        Answer { number: question.number, is_saved: self.saving.saved >= self.saving.ordered, page, is_last }
+        // A list that may lack sources must not replace the copy that has them.
+        let is_saved =
+            self.saving.saved >= self.saving.ordered && (gives_copy || self.unlisted_since.is_none());
+        Answer { number: question.number, is_saved, page, is_last }
     }
 }

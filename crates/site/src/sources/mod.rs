@@ -10,6 +10,7 @@ mod namesakes;
 mod notice;
 mod rule_gaps;
 mod saved;
+mod shares;
 mod source;
 mod tally;
 #[cfg(test)]
@@ -18,7 +19,7 @@ mod transit;
 mod turned_away;
 mod weights;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use safezone_protocol::source_lists::MAX_SOURCES;
 use safezone_protocol::{Now, TICK_MS, Tick};
@@ -29,11 +30,12 @@ use self::holes::Hole;
 pub use self::listing::Progress;
 pub use self::notice::{Claim, Notice, State};
 pub use self::saved::{FILE, Start};
+use self::shares::Shares;
 use self::source::{ProcessId, Source};
 use self::transit::Transit;
 use self::turned_away::TurnedAway;
 pub use self::weights::Lines;
-use self::weights::{Shares, Weights};
+use self::weights::Weights;
 
 /// The id of the input that names no source.
 const NAMELESS: u64 = 0;
@@ -112,6 +114,9 @@ pub struct Sources {
     metrics: BTreeMap<String, Tick>,
     /// By the shortest window of a rule.
     turned_away: BTreeMap<u64, TurnedAway>,
+    /// If the saved list was lost or out of date: since when the site has waited for the coordinators' copy.
+    #[serde(default)]
+    unlisted_since: Option<Tick>,
     /// The last tick that was sealed.
     tick: Tick,
     /// Whether a window lacked acknowledged input then.
@@ -151,7 +156,7 @@ fn cover(holes: &mut VecDeque<Hole>, source: &mut Source, after: Tick, through: 
         });
     }
     if through > source.covered {
-        (source.covered, source.shares) = (through, Shares::new());
+        source.advance(through);
     }
     fills || skips
 }
@@ -269,10 +274,18 @@ impl Sources {
                     .or_insert(from);
             }
         }
+        if claim.is_leaving {
+            self.note_departure();
+        }
         if is_news {
             self.note_news();
         }
         Some(name)
+    }
+
+    /// A source has left, so those that are behind stand for more of what remains.
+    fn note_departure(&mut self) {
+        self.by_name.values_mut().for_each(|it| it.has_lost_peers |= !it.shares.is_empty());
     }
 
     fn note_loss(&mut self, source: u64, after: Tick, through: Tick) {
@@ -288,7 +301,7 @@ impl Sources {
 
     /// The site was down or paused from one tick to another.
     pub fn note_downtime(&mut self, after: Tick, woke: Tick) {
-        self.by_name.values_mut().for_each(|it| it.site_away_ticks += woke.since(after.max(it.heard)));
+        self.by_name.values_mut().for_each(|it| it.site_away_ticks += woke.since(after.max(it.heard)).max(1));
         if self.nameless.weights.has_records() {
             let earlier =
                 self.nameless.downtime.get_or_insert(Downtime { after, woke, shares: Shares::new() });
@@ -314,9 +327,8 @@ impl Sources {
         if self.rules_digest.replace(rules.digest()) == Some(rules.digest()) {
             return;
         }
-        let running = BTreeSet::from_iter(rules.rules().iter().map(|rule| rule.sums_fingerprint));
         let named = self.by_name.values_mut().flat_map(|it| &mut it.weights);
-        named.chain([&mut self.nameless.weights]).for_each(|weights| weights.keep_only(&running));
+        named.chain([&mut self.nameless.weights]).for_each(|weights| weights.keep_only(rules));
         let old = std::mem::take(&mut self.turned_away);
         for window in rules.rules().iter().map(safezone_rules::Rule::shortest_window_ticks) {
             let nearest =
@@ -334,7 +346,7 @@ impl Sources {
         self.turned_away.iter_mut().for_each(|(window, it)| it.move_ticks(*window, &moved));
         let holes = self.holes.iter_mut().flat_map(|it| [&mut it.after, &mut it.through]);
         let downtime = self.nameless.downtime.iter_mut().flat_map(|it| [&mut it.after, &mut it.woke]);
-        let firsts = self.metrics.values_mut().chain(&mut self.first_input);
+        let firsts = self.metrics.values_mut().chain(&mut self.first_input).chain(&mut self.unlisted_since);
         holes.chain(downtime).chain(firsts).chain([&mut self.tick]).for_each(|tick| *tick = moved(*tick));
         self.note_news();
     }

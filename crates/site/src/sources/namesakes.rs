@@ -156,9 +156,9 @@ impl Sources {
             Some(weights) if weights.has_records() => Some(weights),
             weights => next.weights.clone().or(weights),
         };
-        let Source { id, covered, origin, shares, listed, .. } = former;
-        self.by_name
-            .insert(former_name.to_owned(), Source { id, covered, origin, shares, listed, weights, ..next });
+        let Source { id, covered, origin, shares, has_lost_peers, listed, .. } = former;
+        let joined = Source { id, covered, origin, shares, has_lost_peers, listed, weights, ..next };
+        self.by_name.insert(former_name.to_owned(), joined);
     }
 
     /// Removes one entry, and gives another all that it has covered, and its holes.

@@ -7,8 +7,8 @@ use safezone_protocol::{Caveat, Gap, SealedTick, SourcesSummary, TICK_MS, Tick, 
 use safezone_rules::{Rule, RuleSet};
 
 use super::holes::{self, Stretch, exceeds};
+use super::shares::{Feeder, Scale, Standing};
 use super::source::{GRACE_TICKS, Source};
-use super::weights::{Feeder, Scale};
 use super::{BATCHES_IN_A_WINDOW, MAX_AHEAD_TICKS, NAMELESS, Sources};
 
 fn is_behind(source: &Source, usual_ticks: u64, tick: Tick) -> bool {
@@ -27,7 +27,9 @@ impl Sources {
     /// The same, for a caller that has only the tick and its rules.
     pub fn seal(&mut self, tick: Tick, rules: &RuleSet) -> (Vec<Vec<Gap>>, SourcesSummary) {
         self.follow(rules);
-        self.nameless.weights.cover(tick.since(self.tick), tick.since(self.tick));
+        if self.nameless.weights.has_begun() {
+            self.nameless.weights.cover(tick.since(self.tick), tick.since(self.tick));
+        }
         self.tick = tick.max(self.tick.min(tick + MAX_AHEAD_TICKS));
         // Shares are taken before a backlog comes in, as they were when the sources fell behind.
         rules.rules().iter().for_each(|rule| self.weigh(rules, rule, tick));
@@ -37,6 +39,7 @@ impl Sources {
         let mut awaited = BTreeSet::new();
         let mut of_rule = |rule| {
             self.weigh(rules, rule, tick);
+            self.weigh_again(rules, rule, tick);
             awaited.extend(self.awaited_for(rules, rule, tick));
             self.gaps_of(rules, rule, tick)
         };
@@ -78,22 +81,60 @@ impl Sources {
         self.metrics.retain(|metric, _| read.contains(metric));
     }
 
-    fn feeders(&self) -> impl Iterator<Item = (u64, Feeder<'_>)> {
-        let named =
-            self.by_name.values().filter_map(|it| Some((it.id, (it.weights.as_ref()?, &it.metrics[..]))));
+    /// By id. A source that has no weights is left out.
+    fn feeders(&self, rule: &Rule, tick: Tick) -> Vec<(u64, Feeder<'_>)> {
+        let named = self.by_name.values().filter_map(|it| {
+            let rates = it.weights.as_ref()?.rates(rule);
+            Some((it.id, Feeder { rates, metrics: &it.metrics, standing: it.standing(tick) }))
+        });
         let nameless = Some(&self.nameless.weights).filter(|it| it.has_records());
-        named.chain(nameless.map(|weights| (NAMELESS, (weights, &[][..]))))
+        let nameless =
+            nameless.map(|it| Feeder { rates: it.rates(rule), metrics: &[], standing: Standing::Live });
+        named.chain(nameless.map(|it| (NAMELESS, it))).collect()
     }
 
-    /// Each source's share of a rule's records. One that has no weights is left out.
-    fn shares_of(&self, rules: &RuleSet, rule: &Rule) -> BTreeMap<u64, f64> {
-        let scale = Scale::new(rules, rule, self.feeders().map(|(_, it)| it));
-        self.feeders().map(|(id, feeder)| (id, scale.share(feeder))).collect()
+    /// Each source's share of a rule's records. Together with those that lag, it is never less than its share among the live
+    /// sources, however much more the others brought when they fell behind.
+    fn shares_of(&self, rules: &RuleSet, rule: &Rule, tick: Tick) -> BTreeMap<u64, f64> {
+        let feeders = self.feeders(rule, tick);
+        let scale = Scale::new(rules, rule, feeders.iter().map(|(_, it)| *it));
+        let known = self.by_name.values().filter_map(|it| Some((it.id, it.share(rule.sums_fingerprint)?)));
+        let known = BTreeMap::from_iter(known);
+        let lack = |&(id, feeder): &(u64, Feeder)| match feeder.standing {
+            Standing::Lagging => {
+                known.get(&id).copied().unwrap_or_else(|| scale.share(feeder, Standing::Lagging))
+            }
+            Standing::Live | Standing::Leaving => 0.0,
+        };
+        let lacking: f64 = feeders.iter().map(lack).sum();
+        let share = |own @ &(id, feeder): &(u64, Feeder)| match feeder.standing {
+            Standing::Leaving => (id, scale.share(feeder, Standing::Leaving)),
+            Standing::Live | Standing::Lagging => {
+                let least = scale.share(feeder, Standing::Live) - (lacking - lack(own));
+                (id, scale.share(feeder, Standing::Lagging).max(least))
+            }
+        };
+        feeders.iter().map(share).collect()
+    }
+
+    /// Works out afresh the shares of the sources that have been behind while others left.
+    fn weigh_again(&mut self, rules: &RuleSet, rule: &Rule, tick: Tick) {
+        let is_due = |it: &Source| it.has_lost_peers && !it.is_leaving && !it.shares.is_empty();
+        if !self.by_name.values().any(is_due) {
+            return;
+        }
+        let feeders = self.feeders(rule, tick);
+        let scale = Scale::new(rules, rule, feeders.iter().map(|(_, it)| *it));
+        let shares =
+            BTreeMap::from_iter(feeders.iter().map(|(id, it)| (*id, scale.share_of_those_that_stay(*it))));
+        for source in self.by_name.values_mut().filter(|it| is_due(it)) {
+            source.present_shares.extend(shares.get(&source.id).map(|it| (rule.sums_fingerprint, *it)));
+        }
     }
 
     /// The share of a rule's records that come with no name.
     pub fn nameless_share(&self, rules: &RuleSet, rule: &Rule) -> f64 {
-        let shares = self.shares_of(rules, rule);
+        let shares = self.shares_of(rules, rule, self.tick);
         shares.get(&NAMELESS).copied().unwrap_or(if shares.is_empty() { 1.0 } else { 0.0 })
     }
 
@@ -115,7 +156,7 @@ impl Sources {
                     return;
                 }
                 drop(lacking);
-                shares = Some(self.shares_of(rules, rule));
+                shares = Some(self.shares_of(rules, rule, tick));
                 continue;
             };
             // A source that has been retired, or has no weights, keeps the greatest share that it had of any rule.
@@ -129,7 +170,7 @@ impl Sources {
     /// The lagging sources that a rule waits for, which is none while they are within the tolerance.
     fn awaited_for(&self, rules: &RuleSet, rule: &Rule, tick: Tick) -> Vec<u64> {
         let lagging = self.by_name.values().filter(|it| it.is_lagging(tick) && !it.is_leaving);
-        let lagging = lagging.filter_map(|it| Some((it.id, *it.shares.get(&rule.sums_fingerprint)?)));
+        let lagging = lagging.filter_map(|it| Some((it.id, it.share(rule.sums_fingerprint)?)));
         let is_beyond =
             exceeds(lagging.clone().map(|(_, share)| share).sum(), rules.source_policy().tolerance);
         lagging.filter(|(_, share)| is_beyond && *share > 0.0).map(|(id, _)| id).collect()
@@ -144,7 +185,7 @@ impl Sources {
             self.by_name.values().filter(|it| is_behind(it, usual_ticks, tick)).map(|source| Stretch {
                 after: source.covered.min(tick - 1),
                 through: tick,
-                share: share(&source.shares),
+                share: source.share(key).unwrap_or(1.0),
                 is_growing: source.is_lagging(tick),
                 is_awaited: !source.is_leaving,
             });
@@ -162,7 +203,15 @@ impl Sources {
             is_growing: true,
             is_awaited: false,
         });
-        let stretches = Vec::from_iter(behind.chain(holes).chain(downtime));
+        // Until the list is back, any source may be dead.
+        let unlisted = self.unlisted_since.map(|since| Stretch {
+            after: since.min(tick - 1),
+            through: tick,
+            share: 1.0,
+            is_growing: true,
+            is_awaited: true,
+        });
+        let stretches = Vec::from_iter(behind.chain(holes).chain(downtime).chain(unlisted));
         let mut gaps = holes::gaps(&stretches, tick, tolerance);
         // Under a comparison with last week, most of the week is in no window.
         let is_in_a_window = |gap: &Gap| {
@@ -203,6 +252,9 @@ impl Sources {
     fn update_list(&mut self, tick: Tick, rules: &RuleSet, awaited: &BTreeSet<u64>) {
         let (mut is_news, mut expired) = (false, Vec::new());
         for (name, source) in &mut self.by_name {
+            // A start takes a source to have kept its pace unless the file says otherwise.
+            let keeps_pace = source.keeps_pace(tick);
+            is_news |= std::mem::replace(&mut source.kept_pace, keeps_pace) != keeps_pace;
             let (listed, kept_ms) = match (source.is_lagging(tick), source.is_leaving) {
                 (false, _) => (SourceState::Up, None),
                 (true, true) => (SourceState::Leaving, Some(rules.unseen_for_ms())),
@@ -237,7 +289,10 @@ impl Sources {
         let first = self.first_input.unwrap_or(SourcesSummary::NO_INPUT);
         let mut pasts = rules.rules().iter().flat_map(|rule| &rule.windows).filter(|it| it.offset_ticks > 0);
         SourcesSummary {
-            digest: source_lists::digest(self.by_name.iter().map(|(name, it)| (name, &it.listed))),
+            digest: match self.unlisted_since {
+                Some(_) => source_lists::LOST,
+                None => source_lists::digest(self.by_name.iter().map(|(name, it)| (name, &it.listed))),
+            },
             young_since: pasts.any(|it| it.ticks_at(tick.0).start < first.0).then_some(first),
         }
     }

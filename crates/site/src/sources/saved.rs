@@ -49,8 +49,8 @@ pub struct Start {
     pub sealed: Tick,
     /// The present tick.
     pub now: Tick,
-    /// Whether the site has ever taken a batch.
-    pub has_batches: bool,
+    /// The stamp of its last batch, if the site has ever taken one.
+    pub last_batch: Option<Tick>,
 }
 
 impl Sources {
@@ -58,17 +58,31 @@ impl Sources {
     pub fn load(saved: Option<&[u8]>, start: Start) -> Self {
         let read = |json| Self::parse(json).or_else(|error| Self::parse_first(json, start).ok_or(error));
         let known = saved.map(read).transpose().unwrap_or_else(|error| {
-            tracing::error!(%error, "cannot read {FILE}, so each source is waited for only from its next request");
+            tracing::error!(%error, "cannot read {FILE}, so no rule is SAFE until a coordinator has listed the sources");
             None
         });
+        // Named sources keep the file fresh, so one from long before the last batch is an old copy.
+        let is_whole = match &known {
+            Some(known) => known.by_name.is_empty() || start.last_batch <= Some(known.tick + 2 * SAVE_TICKS),
+            None => saved.is_none() && start.last_batch.is_none(),
+        };
         let mut sources = known.unwrap_or_else(|| Self::of_unknown_past(BTreeMap::new(), start));
+        if !is_whole {
+            sources.unlisted_since.get_or_insert(start.now);
+        }
+        sources.note_news();
         let saved_at = sources.tick;
-        // Had one begun to lag, that would have been saved at once. So the others kept their pace for as long as the site ran.
+        // Had one become overdue, that would have been saved at once. So the others were at most an interval behind as the site
+        // ended. Each is credited with no more than that and the grace, and only once, since it has yet to speak again.
+        for source in sources.by_name.values_mut().filter(|it| is_whole && it.keeps_pace(saved_at)) {
+            let (kept, most) =
+                (source.covered + start.ran.since(saved_at), start.ran + GRACE_TICKS - source.every_ticks);
+            source.covered = source.covered.max(kept.min(most));
+            source.heard = source.heard.max(source.covered);
+        }
         for source in
             sources.by_name.values_mut().filter(|it| it.state == State::Up && !it.is_lagging(saved_at))
         {
-            source.covered = source.covered + start.ran.since(saved_at);
-            source.heard = source.heard.max(source.covered);
             source.holder.iter_mut().for_each(|holder| holder.unsaved_through = start.sealed);
         }
         sources.note_downtime(start.ran.max(saved_at).min(start.now), start.now);
@@ -93,9 +107,9 @@ impl Sources {
     }
 
     fn of_unknown_past(by_name: BTreeMap<String, Source>, start: Start) -> Self {
-        let (last_id, first_input) = (by_name.len() as u64, start.has_batches.then_some(Tick(0)));
+        let (last_id, first_input) = (by_name.len() as u64, start.last_batch.and(Some(Tick(0))));
         let mut sources = Self { by_name, last_id, first_input, tick: start.ran, ..Self::default() };
-        if start.has_batches && sources.by_name.is_empty() {
+        if start.last_batch.is_some() && sources.by_name.is_empty() {
             sources.nameless.weights.add(&Lines::uncounted(1));
         }
         sources
@@ -118,8 +132,10 @@ impl Sources {
         if is_stopping {
             self.take_in(Tick(u64::MAX));
         }
-        let is_stale =
-            self.saving.has_heard && (is_stopping || self.tick.since(self.saving.saved_at) >= SAVE_TICKS);
+        let is_stale = match is_stopping {
+            true => self.saving.has_heard || !self.by_name.is_empty(),
+            false => self.saving.has_heard && self.tick.since(self.saving.saved_at) >= SAVE_TICKS,
+        };
         (is_stale || self.saving.news > self.saving.saved).then_some(())?;
         (self.saving.saved_at, self.saving.has_heard) = (self.tick, false);
         let json = serde_json::to_vec(&File { format: 2, sources: &*self })

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::State;
+use super::shares::{Shares, Standing};
 use super::transit::Transit;
-use super::weights::{Shares, Weights};
+use super::weights::Weights;
 
 /// A request may be this late, or one more interval if that is longer, before its source lags.
 pub(super) const GRACE_TICKS: u64 = 2_000 / TICK_MS;
@@ -40,10 +41,23 @@ pub(super) struct Source {
     pub metrics: Vec<String>,
     /// With none, it is not known which records are its own, so it counts as all of them.
     pub weights: Option<Weights>,
-    /// Its shares of the ticks after `covered`.
+    /// Its shares of the ticks after `covered`, as it fell behind. They do not grow when the others' traffic falls.
     pub shares: Shares,
+    /// Whether another source has left since then. A file that does not say may have shares that are too small.
+    #[serde(default = "is_assumed")]
+    pub has_lost_peers: bool,
+    /// If so, its shares among those that stay.
+    #[serde(skip)]
+    pub present_shares: Shares,
+    /// Whether it [kept its pace](Self::keeps_pace) at the last sealed tick.
+    #[serde(skip)]
+    pub kept_pace: bool,
     /// As of the last sealed tick.
     pub listed: SourceState,
+}
+
+fn is_assumed() -> bool {
+    true
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +113,9 @@ impl Source {
             metrics: Vec::new(),
             weights: None,
             shares: Shares::new(),
+            has_lost_peers: false,
+            present_shares: Shares::new(),
+            kept_pace: false,
             listed: SourceState::Awaited,
         }
     }
@@ -109,6 +126,35 @@ impl Source {
 
     pub fn is_lagging(&self, tick: Tick) -> bool {
         self.state == State::Down || tick > self.covered + self.patience_ticks()
+    }
+
+    /// Whether the interval that it was to cover next is late, which is so a while before it lags.
+    pub fn is_overdue(&self, tick: Tick) -> bool {
+        tick > self.covered + self.every_ticks + GRACE_TICKS / 2
+    }
+
+    /// Whether it has spoken since the site was last away, and is not overdue.
+    pub fn keeps_pace(&self, tick: Tick) -> bool {
+        self.state == State::Up && self.site_away_ticks == 0 && !self.is_overdue(tick)
+    }
+
+    pub fn standing(&self, tick: Tick) -> Standing {
+        match (self.is_leaving, self.is_lagging(tick)) {
+            (true, _) => Standing::Leaving,
+            (false, true) => Standing::Lagging,
+            (false, false) => Standing::Live,
+        }
+    }
+
+    /// Its share of the ticks after `covered`, for the rule whose sums have this fingerprint, once it has been weighed.
+    pub fn share(&self, rule: u64) -> Option<f64> {
+        Some(self.shares.get(&rule)?.max(self.present_shares.get(&rule).copied().unwrap_or(0.0)))
+    }
+
+    /// It has covered more, so it is weighed afresh if it falls behind again.
+    pub fn advance(&mut self, covered: Tick) {
+        (self.covered, self.has_lost_peers) = (covered, false);
+        (self.shares, self.present_shares) = Default::default();
     }
 
     /// Whether its process has ended, or has missed its turn to speak.

@@ -40,8 +40,8 @@ impl Tally {
         self.buckets.iter().map(within).sum::<f64>() / length as f64
     }
 
-    /// The mean for each tick of that window, or of as much of it as has passed.
-    pub fn rate_at(&self, place: u64) -> f64 {
-        self.at(place) / place.clamp(1, self.window.max(1)) as f64
+    /// The mean for each tick of that window, or of as much of it as has passed, which is taken as `least` ticks at least.
+    pub fn rate_at(&self, place: u64, least: u64) -> f64 {
+        self.at(place) / place.max(least).min(self.window).max(1) as f64
     }
 }

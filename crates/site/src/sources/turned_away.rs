@@ -10,8 +10,9 @@ use safezone_protocol::{Caveat, Gap, Part, TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::holes::exceeds;
+use super::shares::Shares;
 use super::tally::Tally;
-use super::weights::{Lines, Shares};
+use super::weights::Lines;
 
 const SECOND: u64 = 1_000 / TICK_MS;
 /// Malformed lines must also outnumber the source's last good batch, taken as at least and at most so many records. Otherwise

@@ -1,4 +1,4 @@
-//! How much of each rule's input a source brings.
+//! How many records a source brings, for each rule and in all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,11 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::tally::Tally;
 
-/// All of a source's records are counted over this long, for a rule that has none of its own to go by.
+/// What a source usually brings is counted over this long.
 const ALL_RECORDS_TICKS: u64 = 6_000;
 
 /// What a source has brought lately is counted over one or two spans of this length, or over its last batch if that is longer.
 const RECENT_TICKS: u64 = 50;
+
+fn longest_window(rule: &Rule) -> u64 {
+    rule.windows.iter().map(|it| it.ticks).max().unwrap_or(0)
+}
 
 /// What a batch held. Each record counts by its weight.
 #[derive(Clone, Debug, Default)]
@@ -29,9 +33,8 @@ pub struct Lines {
 impl Lines {
     /// `counted` has the records that count for each of the rules.
     pub fn new(rules: &RuleSet, accepted: u64, counted: impl IntoIterator<Item = u64>) -> Self {
-        let longest = |rule: &Rule| rule.windows.iter().map(|it| it.ticks).max().unwrap_or(0);
-        let by_rule =
-            rules.rules().iter().zip(counted).map(|(rule, it)| (rule.sums_fingerprint, longest(rule), it));
+        let by_rule = rules.rules().iter().zip(counted);
+        let by_rule = by_rule.map(|(rule, it)| (rule.sums_fingerprint, longest_window(rule), it));
         // Rules that differ only in their limits have one count.
         let mut by_rule = Vec::from_iter(by_rule);
         by_rule.sort_unstable();
@@ -60,6 +63,9 @@ pub(super) struct Weights {
     recent_ticks: [u64; 2],
     all: Count,
     by_rule: BTreeMap<u64, Count>,
+    /// All of its records, by the length of a rule's longest window.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    by_window: BTreeMap<u64, Tally>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,8 +77,32 @@ struct Count {
     recent: [u64; 2],
 }
 
-/// Some records in the window, and in each tick lately.
-type Measure = [f64; 2];
+/// The records in a tick that one source brings, or several together.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Rates {
+    /// Those that count for a rule: over its window, and lately.
+    pub of_rule: [f64; 2],
+    /// All of them, over the same two spans.
+    pub all: [f64; 2],
+    /// All of them, over [`ALL_RECORDS_TICKS`].
+    pub usual: f64,
+    /// How many sources that is.
+    pub sources: f64,
+}
+
+impl std::ops::Add for Rates {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let both = |a: [f64; 2], b: [f64; 2]| [a[0] + b[0], a[1] + b[1]];
+        Self {
+            of_rule: both(self.of_rule, other.of_rule),
+            all: both(self.all, other.all),
+            usual: self.usual + other.usual,
+            sources: self.sources + other.sources,
+        }
+    }
+}
 
 impl Count {
     fn new(window_ticks: u64) -> Self {
@@ -88,7 +118,13 @@ impl Count {
 impl Default for Weights {
     fn default() -> Self {
         let all = Count::new(ALL_RECORDS_TICKS);
-        Self { covered_ticks: 0, recent_ticks: [0; 2], all, by_rule: BTreeMap::new() }
+        Self {
+            covered_ticks: 0,
+            recent_ticks: [0; 2],
+            all,
+            by_rule: BTreeMap::new(),
+            by_window: BTreeMap::new(),
+        }
     }
 }
 
@@ -108,10 +144,22 @@ impl Weights {
         for &(rule, window, count) in &lines.by_rule {
             self.by_rule.entry(rule).or_insert_with(|| Count::new(window)).add(self.covered_ticks, count);
         }
+        for window in BTreeSet::from_iter(lines.by_rule.iter().map(|(_, window, _)| *window)) {
+            let tally = self.by_window.entry(window).or_insert_with(|| Tally::new(window));
+            tally.add(self.covered_ticks, lines.accepted);
+        }
     }
 
-    pub fn keep_only(&mut self, rules: &BTreeSet<u64>) {
-        self.by_rule.retain(|rule, _| rules.contains(rule));
+    pub fn keep_only(&mut self, rules: &RuleSet) {
+        let sums = BTreeSet::from_iter(rules.rules().iter().map(|rule| rule.sums_fingerprint));
+        let windows = BTreeSet::from_iter(rules.rules().iter().map(longest_window));
+        self.by_rule.retain(|rule, _| sums.contains(rule));
+        self.by_window.retain(|window, _| windows.contains(window));
+    }
+
+    /// Whether it has ever had a record, or covered any time.
+    pub fn has_begun(&self) -> bool {
+        self.covered_ticks > 0 || self.has_records()
     }
 
     pub fn has_records(&self) -> bool {
@@ -119,69 +167,20 @@ impl Weights {
     }
 
     pub fn records_per_tick(&self) -> f64 {
-        self.all.window.rate_at(self.covered_ticks)
+        self.all.window.rate_at(self.covered_ticks, 1)
     }
 
-    /// Its records for the rule if it has sent a batch under that, all of its records, and itself as one source.
-    fn measures(&self, rule: &Rule) -> [Option<Measure>; 3] {
+    /// They are rates and not counts, so a server that has only just begun weighs as much as an old one with the same traffic.
+    pub fn rates(&self, rule: &Rule) -> Rates {
         let sum = |spans: [u64; 2]| spans[0] as f64 + spans[1] as f64;
-        let ticks = sum(self.recent_ticks).max(RECENT_TICKS as f64);
-        let measure = |it: &Count| [it.window.at(self.covered_ticks), sum(it.recent) / ticks];
-        [self.by_rule.get(&rule.sums_fingerprint).map(measure), Some(measure(&self.all)), Some([1.0; 2])]
-    }
-}
-
-/// A source's share of each rule's records, by the fingerprint of its sums. Each is worked out once, as the source falls
-/// behind, so it does not grow when the others' traffic falls.
-pub(super) type Shares = BTreeMap<u64, f64>;
-
-/// A source's weights, and the metrics that it reads.
-pub(super) type Feeder<'a> = (&'a Weights, &'a [String]);
-
-/// The totals that one rule's shares are of.
-///
-/// A rule such as `errors_total / requests_total` needs each of its metrics, however few records one has. So the sources that
-/// read a metric are also weighed among themselves, and a source has the greatest of its shares.
-pub(super) struct Scale<'a> {
-    rule: &'a Rule,
-    of_all: [Measure; 3],
-    /// For each metric that the rule names. `None` stands for the sources that read none, if the rule names their records.
-    by_metric: BTreeMap<Option<&'a str>, [Measure; 3]>,
-}
-
-fn metrics_of(metrics: &[String]) -> impl Iterator<Item = Option<&str>> {
-    metrics.iter().map(|it| Some(it.as_str())).chain(metrics.is_empty().then_some(None))
-}
-
-impl<'a> Scale<'a> {
-    pub fn new(rules: &RuleSet, rule: &'a Rule, feeders: impl Iterator<Item = Feeder<'a>>) -> Self {
-        let (mut of_all, mut by_metric) = ([[0.0; 2]; 3], BTreeMap::new());
-        for (weights, metrics) in feeders {
-            let measures = weights.measures(rule);
-            let add = |totals: &mut [Measure; 3]| {
-                let more = measures.into_iter().flat_map(Option::unwrap_or_default);
-                totals.as_flattened_mut().iter_mut().zip(more).for_each(|(total, more)| *total += more);
-            };
-            add(&mut of_all);
-            metrics_of(metrics).for_each(|metric| add(by_metric.entry(metric).or_default()));
+        let lately = |it: &Count| sum(it.recent) / sum(self.recent_ticks).max(RECENT_TICKS as f64);
+        let rate = |it: &Tally| it.rate_at(self.covered_ticks, RECENT_TICKS);
+        let (own, usual) = (self.by_rule.get(&rule.sums_fingerprint), rate(&self.all.window));
+        Rates {
+            of_rule: own.map_or([0.0; 2], |it| [rate(&it.window), lately(it)]),
+            all: [self.by_window.get(&longest_window(rule)).map_or(usual, rate), lately(&self.all)],
+            usual,
+            sources: 1.0,
         }
-        by_metric.retain(|metric, _| rules.names_metric(rule, *metric));
-        Self { rule, of_all, by_metric }
-    }
-
-    /// By the rule's own records; or if there are none, by all records; or else in equal parts. It is the greater of its
-    /// shares of the window and of the last seconds, since a server that has just got its traffic has little of the window.
-    pub fn share(&self, (weights, metrics): Feeder<'_>) -> f64 {
-        let measures = weights.measures(self.rule);
-        let among = |totals: &[Measure; 3]| {
-            let mut shares = measures.iter().zip(totals).filter(|(_, total)| total[0] > 0.0);
-            // With no recent records the second is NaN, which `max` passes over.
-            let greater = |own: Measure, total: &Measure| (own[0] / total[0]).max(own[1] / total[1]);
-            shares.find_map(|(own, total)| Some(greater((*own)?, total))).unwrap_or(1.0)
-        };
-        let has_own = measures[0].is_some() && self.of_all[0][0] > 0.0;
-        let overall = (has_own || self.by_metric.is_empty()).then(|| among(&self.of_all));
-        let own_metrics = metrics_of(metrics).filter_map(|metric| self.by_metric.get(&metric));
-        own_metrics.map(among).chain(overall).fold(0.0, f64::max)
     }
 }

@@ -11,7 +11,7 @@ use crate::{files, lock};
 
 impl Writer {
     /// Goes on from the process that left this state.
-    pub(super) fn recall_intake(&self, earlier: &State) {
+    pub(super) fn recall_intake(&mut self, earlier: &State) {
         let start = {
             let core = lock(&self.shared.core);
             let ran = earlier.open.max(core.sequencer.last_stamp().unwrap_or_default());
@@ -19,13 +19,18 @@ impl Writer {
                 ran,
                 sealed: core.start.sealed,
                 now: core.now().tick(),
-                has_batches: core.start.position > 0,
+                last_batch: (core.start.position > 0)
+                    .then(|| core.sequencer.last_stamp().unwrap_or_default()),
             }
         };
         let saved = files::read_if_present(&self.data.join(sources::FILE));
-        let saved = saved.inspect_err(|error| tracing::error!(%error, "cannot read {}", sources::FILE));
+        // A file that cannot be read is as good as a damaged one.
+        let saved = saved.unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read {}", sources::FILE);
+            Some(Vec::new())
+        });
         let mut intake = lock(&self.shared.intake);
-        intake.sources = Sources::load(saved.ok().flatten().as_deref(), start);
+        intake.sources = Sources::load(saved.as_deref(), start);
         intake.rejections = Rejections::after(earlier.rejections);
         intake.gaps = self.state.get().refused_gaps.clone();
         // An earlier release counted only as much of a backlog as fitted a rule's shortest window.
@@ -35,6 +40,9 @@ impl Writer {
         if let Some(spell) = earlier.rejections.spell {
             intake.sources.recall_rejections(spell.from, spell.through, spell.records);
         }
+        drop(intake);
+        // The file is there before the first batch, so a later start that misses it knows that it has been lost.
+        self.save_sources(false);
     }
 
     pub(super) fn save_sources(&mut self, is_stopping: bool) {

@@ -52,7 +52,7 @@ impl Coverage {
         let is_late = |fault: &Fault| matches!(fault, Fault::LateInput(late, _) if *late == site);
         (plan.shippers.is_some() || plan.episodes.iter().any(|it| is_late(&it.fault))).then_some(())?;
         let ran = log.entries.last().map_or(log.sealed, |it| it.tick.max(log.sealed));
-        let start = |now| Start { ran: ran.min(now), sealed: log.sealed, now, has_batches: false };
+        let start = |now| Start { ran: ran.min(now), sealed: log.sealed, now, last_batch: None };
         let mut coverage = Self { sources: Sources::default(), shippers: plan.shippers, marked_ms: None };
         if log.sources.is_some() || plan.shippers == Some(Shippers::Named) {
             coverage.sources = Sources::load(log.sources.as_deref(), start(now));

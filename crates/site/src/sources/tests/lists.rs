@@ -1,6 +1,6 @@
 //! A site's list and the leader's copy of it.
 
-use safezone_protocol::source_lists::{SiteList, pack, unpack};
+use safezone_protocol::source_lists::{Question, SiteList, pack, unpack};
 use safezone_protocol::{InputHealth, LogId, SiteId, SiteView};
 
 use super::*;
@@ -117,4 +117,49 @@ fn a_source_that_is_retired_while_it_lives_is_listed_again() {
     link.serve(&mut rig, 10, 0..2);
     assert_eq!(link.copy.listed().count(), 2);
     link.assert_same_as(&rig);
+}
+
+#[test]
+fn a_site_whose_list_is_damaged_gone_or_old_is_not_safe_until_it_has_the_stores_back() {
+    for (dead, is_safe) in [(0, true), (1, true), (150, false)] {
+        for disk in 0..3 {
+            let (mut rig, mut link) = (Rig::new(COUNT), Link { loses_every: 4, ..Link::new() });
+            link.serve(&mut rig, 5, 200..300);
+            let old = rig.disk.clone();
+            link.serve(&mut rig, 20, 0..300);
+            link.serve(&mut rig, 20, dead..300);
+            rig.disk = [Some(vec![0; 64]), None, old][disk].take();
+            rig.restart(0);
+            // A question from before the restart must not make the short list the store's.
+            let stale = Question { withholds_copy: true, ..Question::default() };
+            for _ in 0..2 {
+                rig.serve(2, dead..300);
+                assert!(!rig.is_safe() && !rig.sources.answer(rig.tick, stale.clone()).is_saved);
+                rig.restart(0);
+            }
+            link.serve(&mut rig, 30, dead..300);
+            assert_eq!((rig.names().len(), rig.is_safe()), (300, is_safe), "{dead} on disk {disk}");
+            link.assert_same_as(&rig);
+        }
+    }
+}
+
+#[test]
+fn a_site_that_has_lost_an_empty_list_is_safe_again_with_any_leader() {
+    for is_earlier_leader in [false, true] {
+        let (mut rig, mut link) = (Rig::new(COUNT), Link::new());
+        rig.disk = Some(Vec::new());
+        rig.restart(0);
+        rig.step();
+        assert!(!rig.is_safe());
+        if is_earlier_leader {
+            let mut question = pack(&Question::default());
+            question.0.truncate(question.0.len() - 2);
+            rig.sources.answer(rig.tick, unpack(&question).unwrap());
+        } else {
+            link.exchange(&mut rig);
+        }
+        rig.step();
+        assert!(rig.is_safe());
+    }
 }

@@ -1,6 +1,7 @@
 mod lists;
 mod namesakes;
 mod oracle;
+mod shares;
 mod turned_away;
 
 use safezone_protocol::source_lists::SourceState;
@@ -20,13 +21,22 @@ struct Rig {
     /// Those of each rule at the last seal.
     gaps: Vec<Gaps>,
     summary: SourcesSummary,
+    last_batch: Option<Tick>,
 }
 
 impl Rig {
     fn new(config: &str) -> Self {
-        let start = Start { ran: Tick(0), sealed: Tick(0), now: START, has_batches: false };
+        let start = Start { ran: Tick(0), sealed: Tick(0), now: START, last_batch: None };
         let (sources, rules) = (Sources::load(None, start), RuleSet::parse(config).unwrap());
-        Self { sources, rules, tick: START, disk: None, gaps: Vec::new(), summary: Default::default() }
+        Self {
+            sources,
+            rules,
+            tick: START,
+            disk: None,
+            gaps: Vec::new(),
+            summary: Default::default(),
+            last_batch: None,
+        }
     }
 
     fn now(&self) -> Now {
@@ -36,6 +46,7 @@ impl Rig {
     /// A request with this query, and with so many records for each rule if it has a batch.
     fn request(&mut self, query: &str, lines: Option<Lines>) {
         let (now, has_batch) = (self.now(), lines.is_some());
+        self.last_batch = self.last_batch.max(has_batch.then_some(self.tick));
         let claim = Notice::parse(query)
             .unwrap()
             .map(|it| self.sources.read(it, now, now.unix_ms, has_batch).unwrap());
@@ -80,7 +91,7 @@ impl Rig {
     fn restart(&mut self, down_ticks: u64) {
         let (ran, now) = (self.tick - 1, self.tick + down_ticks);
         self.sources =
-            Sources::load(self.disk.as_deref(), Start { ran, sealed: ran, now, has_batches: true });
+            Sources::load(self.disk.as_deref(), Start { ran, sealed: ran, now, last_batch: self.last_batch });
         self.tick = now;
     }
 
@@ -571,7 +582,7 @@ fn the_first_formats_sources_are_waited_for_as_before() {
         (START - 300).0
     );
     let mut rig = Rig::new(COUNT);
-    rig.disk = Some(saved.into());
+    (rig.disk, rig.last_batch) = (Some(saved.into()), Some(START - 1));
     rig.restart(0);
     rig.step();
     assert_eq!(
