@@ -11,7 +11,7 @@ use safezone_net::{Client, ClientError};
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::shipper::{Notice, Shipper, read};
+use crate::shipper::{Notice, Shipper, read, verdict};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A body of this size is not split for being slow.
@@ -47,6 +47,9 @@ pub struct Answer {
     /// The declared fields that hold a series' labels.
     #[serde(default)]
     pub series_fields: Vec<String>,
+    /// Whether all the lines that were sent are ones that the site steps over.
+    #[serde(default)]
+    has_no_records: bool,
 }
 
 pub enum Delivery {
@@ -76,6 +79,8 @@ struct Part<'a> {
     parameters: &'a str,
     /// The own time of the first attempt that the site may have taken.
     in_doubt_ms: Option<u64>,
+    /// Whether it has several records, and so can go in halves.
+    has_halves: bool,
 }
 
 impl Shipper {
@@ -96,9 +101,11 @@ impl Shipper {
         while let Some((key, records)) = parts.pop() {
             let halves = LazyCell::new(|| halves(&records));
             let in_doubt_ms = batch.chosen_earlier_ms;
-            let mut part = Part { key, number: batch.number, digest, parameters, in_doubt_ms };
+            let has_halves = is_divisible(&records);
+            let mut part = Part { key, number: batch.number, digest, parameters, in_doubt_ms, has_halves };
+            let mut is_split = false;
             let reply = loop {
-                let is_split = records.len() > line_bytes.min(self.max_bytes) && halves.is_some();
+                is_split |= records.len() > line_bytes.min(self.max_bytes) && halves.is_some();
                 let body = if is_split { Bytes::new() } else { records.clone() };
                 let is_last = is_whole && !is_split && parts.is_empty();
                 let from_ms = if is_last { notice.from_ms } else { notice.to_ms };
@@ -117,9 +124,11 @@ impl Shipper {
             };
             match reply {
                 Reply::Taken(answer) => {
+                    // An earlier run may have sent the empty body, which matters only if the lines have records.
+                    let may_stand_for_halves = is_split || in_doubt_ms.is_some() && !answer.has_no_records;
                     if let Answer { accepted: 0, rejected: 0, late: 0, .. } = answer
-                        && let Some([first, second]) =
-                            halves.clone().filter(|_| !records.trim_ascii().is_empty())
+                        && may_stand_for_halves
+                        && let Some([first, second]) = halves.clone()
                     {
                         parts.extend([
                             (format!("{}-2", part.key), second),
@@ -165,21 +174,24 @@ impl Shipper {
                 }
                 Err(error) => error,
             };
-            match &error {
-                ClientError::Refused { status: StatusCode::CONFLICT, .. } => return Ok(Reply::Overtaken),
-                ClientError::Refused { status: StatusCode::PAYLOAD_TOO_LARGE, .. } => {
-                    return Ok(Reply::TooLarge(error));
-                }
-                ClientError::Refused { status: StatusCode::BAD_REQUEST | StatusCode::GONE, message } => {
-                    tracing::error!(reason = message, bytes = records.len(), "skipping a batch");
+            match (verdict(&error), &error) {
+                (Some(StatusCode::CONFLICT), _) => return Ok(Reply::Overtaken),
+                (Some(StatusCode::PAYLOAD_TOO_LARGE), _) => return Ok(Reply::TooLarge(error)),
+                (Some(StatusCode::BAD_REQUEST | StatusCode::GONE), _) => {
+                    tracing::error!(reason = %error, bytes = records.len(), "skipping a batch");
                     return Ok(Reply::Skipped);
                 }
-                ClientError::Refused { status: StatusCode::TOO_MANY_REQUESTS, .. } => {}
-                ClientError::Refused { status, .. } if status.is_client_error() => {
-                    return Err(error).context(WILL_NOT_TAKE);
+                (Some(StatusCode::TOO_MANY_REQUESTS), _) => {}
+                (Some(_), _) => return Err(error).context(WILL_NOT_TAKE),
+                // A proxy's limit is met by halving, which loses nothing. One that no body meets is a fault, and no limit to keep.
+                (None, ClientError::Refused { status: StatusCode::PAYLOAD_TOO_LARGE, .. }) => {
+                    if !records.is_empty() && part.has_halves {
+                        return Ok(Reply::TooLarge(error));
+                    }
+                    self.max_bytes = usize::MAX;
                 }
-                ClientError::Unreachable { source, .. } if source.is_connect() => {}
-                _ => _ = part.in_doubt_ms.get_or_insert(sent_ms),
+                (None, ClientError::Unreachable { source, .. }) if source.is_connect() => {}
+                (None, _) => _ = part.in_doubt_ms.get_or_insert(sent_ms),
             }
             self.back_off(error.to_string()).await;
             if sent.elapsed() >= ANSWER_TIMEOUT && records.len() > SMALL_BYTES {
@@ -187,6 +199,12 @@ impl Shipper {
             }
         }
     }
+}
+
+/// Whether it has [`halves`], which takes less to tell.
+fn is_divisible(records: &[u8]) -> bool {
+    memchr::memrchr(b'\n', records.strip_suffix(b"\n").unwrap_or(records))
+        .is_some_and(|end| whole_records_len(&records[..=end]) > 0)
 }
 
 /// None for a single record, which a container's log may have in several lines.
@@ -239,18 +257,4 @@ impl Flaws {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn halves_keep_the_pieces_of_a_containers_line_together() {
-        let log = |tags: &str| {
-            Bytes::from_iter(
-                tags.chars().flat_map(|tag| format!("2027-01-04T18:50:09Z stdout {tag} a\n").into_bytes()),
-            )
-        };
-        assert_eq!(halves(&log("FPPPF")), Some(["F", "PPPF"].map(log)));
-        assert_eq!(halves(&log("PPPFF")), Some(["PPPF", "F"].map(log)));
-        assert_eq!(halves(&log("PPF")), None);
-    }
-}
+mod tests;

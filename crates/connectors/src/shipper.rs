@@ -93,6 +93,16 @@ pub async fn read<T: DeserializeOwned>(response: Response) -> Option<T> {
     serde_json::from_slice(&safezone_net::read_within(response, MAX_ANSWER_BYTES).await.ok()?).ok()
 }
 
+/// The status with which the site itself has refused a request. Whatever a proxy says in its place is an outage.
+pub fn verdict(error: &ClientError) -> Option<StatusCode> {
+    match error {
+        ClientError::Refused { status, is_from_a_node: true, .. } if status.is_client_error() => {
+            Some(*status)
+        }
+        _ => None,
+    }
+}
+
 pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
@@ -135,7 +145,7 @@ impl Shipper {
         let site = &self.members[0];
         let outcome = site.send(request(site).timeout(timeout.min(brief.unwrap_or(timeout)))).await;
         match &outcome {
-            Err(ClientError::Refused { status, .. }) if status.is_client_error() => self.failures = 0,
+            Err(error) if verdict(error).is_some() => self.failures = 0,
             Ok(_) => self.failures = 0,
             Err(_) => {
                 self.failures += 1;
@@ -169,9 +179,8 @@ impl Shipper {
         loop {
             let progress = match self.call(FAREWELL, |site| site.get(&path)).await {
                 Ok(response) => read::<Progress>(response).await.filter(|it| it.last_batch > last_batch)?,
-                Err(ClientError::Refused { status, .. })
-                    if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS =>
-                {
+                Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) => return None,
+                Err(error) if verdict(&error).is_some_and(|it| it != StatusCode::TOO_MANY_REQUESTS) => {
                     return None;
                 }
                 Err(error) => {
@@ -219,9 +228,15 @@ impl Shipper {
     /// Makes one attempt to say it with no batch. A site that hears nothing has a hole, which is the safe side.
     pub async fn say(&mut self, notice: Notice) -> bool {
         let path = format!("/v1/sources?{}", self.query(notice));
-        let error = self.call(FAREWELL, |site| site.put(&path)).await.err();
-        self.note_outcome(error.as_ref().map(ToString::to_string));
-        error.is_none()
+        let complaint = match self.call(FAREWELL, |site| site.put(&path)).await {
+            Ok(answer) => {
+                (answer.status() != StatusCode::NO_CONTENT).then(|| "the answer is not a site's".into())
+            }
+            Err(error) => Some(error.to_string()),
+        };
+        let is_heard = complaint.is_none();
+        self.note_outcome(complaint);
+        is_heard
     }
 
     /// Logs what went wrong with a request, unless it did with the last one too.

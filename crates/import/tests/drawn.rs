@@ -264,7 +264,7 @@ fn scraped(samples: &Samples, rules: &RuleSet) -> Vec<Value> {
             read(&(types.to_owned() + "# TYPE e_seconds counter\n" + &String::from_iter(lines)), &wanted)
                 .unwrap();
         let lines =
-            Vec::from_iter(counters.update(1000 * seconds, page).batches().flat_map(|(_, lines)| lines));
+            Vec::from_iter(counters.update(1000 * seconds, page).batches(0).flat_map(|(_, lines)| lines));
         for record in serde_json::Deserializer::from_slice(&lines).into_iter::<Value>().map(Result::unwrap) {
             input.push(json!({ "at": format!("{seconds}s"), "record": record }));
         }

@@ -40,10 +40,11 @@ impl Backlog {
     }
 
     /// Its batches as NDJSON, oldest first, each with the time at which it ends. Only the last can be empty.
-    pub fn batches(&self) -> impl Iterator<Item = (u64, Vec<u8>)> {
+    pub fn batches(&self, least_batch_ms: u64) -> impl Iterator<Item = (u64, Vec<u8>)> {
         let oldest_ms = self.increases.iter().filter(|it| it.is_gain()).map(|it| it.since_ms).min();
         let oldest_ms = oldest_ms.filter(|oldest_ms| oldest_ms + UNSPREAD_MS < self.to_ms);
-        let earlier = |end_ms: &u64| end_ms.checked_sub(longest_batch_ms(self.to_ms - end_ms));
+        let earlier =
+            |end_ms: &u64| end_ms.checked_sub(longest_batch_ms(self.to_ms - end_ms, least_batch_ms));
         let is_needed = |end_ms: &u64| oldest_ms.is_some_and(|oldest_ms| *end_ms > oldest_ms);
         let ends =
             Vec::from_iter(std::iter::successors(Some(self.to_ms), |it| earlier(it).filter(is_needed)));

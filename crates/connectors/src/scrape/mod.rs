@@ -28,7 +28,7 @@ pub use self::exposition::{Page, read};
 pub use self::increases::Counters;
 use self::sample::Labels;
 use self::target::Exporter;
-use crate::clock::{BATCH_MS, Clock};
+use crate::clock::{BATCH_MS, Clock, Pace};
 use crate::deliver::{Answer, Batch, Delivery, Flaws};
 use crate::shipper::{FAREWELL, Health, Notice, Shipper, SourceArgs, host_name};
 
@@ -113,12 +113,15 @@ struct State {
     number: u32,
     /// The id of the process that saved it.
     process: Option<u64>,
+    /// How the backlog is cut into batches. It is 0 in a state that ends before this.
+    least_batch_ms: u64,
 }
 
 impl State {
     fn load(path: &Path) -> anyhow::Result<(Option<Self>, File)> {
         let lock = files::lock(&path.with_added_extension("lock"))?;
-        let decode = |bytes: Vec<u8>| postcard::from_bytes(bytes.strip_prefix(FORMAT)?).ok();
+        let decode =
+            |bytes: Vec<u8>| postcard::from_bytes(&[bytes.strip_prefix(FORMAT)?, &[0]].concat()).ok();
         let state = files::read_if_present(path)?.map(decode);
         let state =
             state.map(|it| it.context("it is damaged, or is not `scrape`'s; remove it to start afresh"));
@@ -138,6 +141,7 @@ struct Scraper<'a> {
     /// When it last asked for the page.
     asked_ms: u64,
     flaws: Flaws,
+    pace: Pace,
     /// What was wrong at the last scrape, which is not logged again.
     complaint: Option<String>,
 }
@@ -178,14 +182,18 @@ impl<'a> Scraper<'a> {
             interval_ms,
             asked_ms,
             flaws,
+            pace: Pace::default(),
             complaint,
         })
     }
 
     /// Sends the saved backlog. The counters of an old copy of the state are not compared with, so its absence is a hole.
     async fn resume(&mut self) -> anyhow::Result<()> {
-        let State { backlog, number, process, counters, .. } = &mut self.state;
-        let last_batch = backlog.iter().flat_map(Backlog::batches).fold(*number, |it, _| it.wrapping_add(1));
+        let State { backlog, number, process, counters, least_batch_ms, .. } = &mut self.state;
+        let last_batch = backlog
+            .iter()
+            .flat_map(|it| it.batches(*least_batch_ms))
+            .fold(*number, |it, _| it.wrapping_add(1));
         if let Some(outrun) = self.shipper.resume(*process, last_batch).await {
             (*backlog, *number, *counters) = (None, outrun.last_batch, Counters::default());
         }
@@ -216,7 +224,7 @@ impl<'a> Scraper<'a> {
         // A reset that is seen at once loses no more than it does in Prometheus, and is no hole.
         backlog.has_reset &= was_away;
         (self.state.backlog, self.state.clock) = (Some(backlog), self.shipper.clock.renewed());
-        self.state.process = Some(self.shipper.id);
+        (self.state.process, self.state.least_batch_ms) = (Some(self.shipper.id), self.pace.least_batch_ms());
         if let Some(path) = &self.args.state {
             let bytes = postcard::to_extend(&self.state, FORMAT.to_vec())?;
             files::replace(path, &bytes)
@@ -245,13 +253,16 @@ impl<'a> Scraper<'a> {
         let Some(backlog) = self.state.backlog.take() else { return Ok(()) };
         let stream = self.state.stream;
         let mut from_ms = if backlog.has_reset { backlog.to_ms } else { backlog.from_ms };
-        for (to_ms, lines) in backlog.batches() {
+        for (to_ms, lines) in backlog.batches(self.state.least_batch_ms) {
             self.state.number = self.state.number.wrapping_add(1);
             let chosen_earlier_ms = is_resumed.then_some(backlog.to_ms);
             let batch = Batch { stream, number: self.state.number, lines: lines.into(), chosen_earlier_ms };
             let notice = Notice { from_ms: from_ms.min(to_ms), ..Notice::at(to_ms, Health::Up) };
             from_ms = from_ms.max(to_ms);
-            match self.shipper.deliver("weight_field=__weight__", &batch, notice).await? {
+            let began = Instant::now();
+            let delivery = self.shipper.deliver("weight_field=__weight__", &batch, notice).await?;
+            self.pace.note(began.elapsed(), batch.lines.len());
+            match delivery {
                 Delivery::Taken(answers) => {
                     if let Some(answer @ Answer { longest_interval_ms: Some(longest_ms), .. }) =
                         answers.last()

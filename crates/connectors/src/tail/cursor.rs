@@ -123,10 +123,11 @@ impl Cursor {
     /// Chooses a batch of whole lines that have not been sent, as far as the `round` goes. It is empty if there are none.
     pub fn choose(&mut self, source: &mut Source, recent: &Recent, round: &mut Round) -> io::Result<Vec<u8>> {
         loop {
-            let (mut lines, mut doubt) = (source.read_lines(self.sent_bytes)?, self.doubt);
+            let room_bytes = BATCH_BYTES * round.pace.room(BATCH_BYTES);
+            let (mut lines, mut doubt) = (source.read_lines_within(self.sent_bytes, room_bytes)?, self.doubt);
             let repeated = recent.pass_repeats(&mut doubt, &lines, round.format);
             let due = repeated + round.take(source, self.sent_bytes + repeated as u64, &lines[repeated..])?;
-            let is_behind = due < lines.len() || source.known_bytes()? > self.sent_bytes + BATCH_BYTES;
+            let is_behind = due < lines.len() || source.known_bytes()? > self.sent_bytes + room_bytes;
             // A file that has just been emptied has not been caught up with.
             self.is_behind = is_behind || self.is_behind && !self.fits(source)?;
             lines.truncate(due);

@@ -17,7 +17,7 @@ use super::pattern::Logs;
 use super::source::{Fingerprint, Source};
 use super::state::State;
 use super::timeline::{Loss, Round, Timeline};
-use crate::clock::BATCH_MS;
+use crate::clock::{BATCH_MS, Pace};
 use crate::deliver::Batch;
 use crate::shipper::{Notice, Outrun};
 
@@ -39,6 +39,7 @@ pub struct Follower {
     has_own_stream: bool,
     /// Why a log could not be read for the last batch. The others are sent all the same.
     pub failure: Option<String>,
+    pub pace: Pace,
 }
 
 impl Follower {
@@ -62,8 +63,17 @@ impl Follower {
             Chain::new(log, args.log_format.clone(), args.rotated.clone(), place.clone())
         };
         let (chains, files) = (state.places.iter().map(chain).collect(), Vec::new());
-        let mut follower =
-            Self { args, logs, state, saved_ms: None, chains, files, has_own_stream: false, failure: None };
+        let mut follower = Self {
+            args,
+            logs,
+            state,
+            saved_ms: None,
+            chains,
+            files,
+            has_own_stream: false,
+            failure: None,
+            pace: Pace::default(),
+        };
         if follower.state.logs != follower.logs.description() {
             follower.discover(Some(is_first))?;
             follower.state.logs = follower.logs.description();
@@ -261,7 +271,8 @@ impl Follower {
             if is_due { self.take_oldest(now_ms, &live)? } else { Default::default() };
         if let Some((index, from_ms)) = old.filter(|_| lines.is_empty()) {
             let (format, clock, floor_ms) = (&self.args.log_format, &self.state.clock, Some(from_ms));
-            let mut round = Round { format, clock, now_ms, floor_ms, taken_ms: None, left_ms: None };
+            let mut round =
+                Round { format, clock, pace: self.pace, now_ms, floor_ms, taken_ms: None, left_ms: None };
             (lines, dated_ms) = (self.chains[index].choose(&mut round)?, round.taken_ms.unwrap_or(from_ms));
         }
         if !lines.is_empty() {
@@ -284,7 +295,8 @@ impl Follower {
         let is_whole = self.failure.is_none() && self.has_log();
         let State { timeline, clock, .. } = &mut self.state;
         let format = &self.args.log_format;
-        let mut round = Round { format, clock, now_ms, floor_ms: None, taken_ms: None, left_ms: None };
+        let mut round =
+            Round { format, clock, pace: self.pace, now_ms, floor_ms: None, taken_ms: None, left_ms: None };
         let is_watching = timeline.is_watching(now_ms);
         for &index in indices.iter().filter(|_| is_watching) {
             let silent_since_ms = clock.of(self.chains[index].written_before);

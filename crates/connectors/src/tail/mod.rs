@@ -98,7 +98,7 @@ async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower)
     let (mut was_well, mut was_down, mut covered) = (Instant::now(), false, None::<Instant>);
     loop {
         follower.state.process = Some(shipper.id);
-        let next = follower.next();
+        let (began, next) = (Instant::now(), follower.next());
         let is_missing = next.as_ref().is_ok_and(Option::is_none) && !follower.has_log();
         let missing =
             is_missing.then(|| "there is no such log; if it was deleted, have its server reopen it".into());
@@ -118,7 +118,9 @@ async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower)
         let notice =
             if is_down { Notice::at(follower.notice().to_ms, Health::Down) } else { follower.notice() };
         if let Ok(Some(batch)) = next {
-            match shipper.deliver(&parameters, &batch, notice).await? {
+            let delivery = shipper.deliver(&parameters, &batch, notice).await?;
+            follower.pace.note(began.elapsed(), batch.lines.len());
+            match delivery {
                 Delivery::Taken(answers) => {
                     covered = if notice.from_ms < notice.to_ms { Some(Instant::now()) } else { covered };
                     follower.state.timeline.acknowledge(notice);

@@ -147,8 +147,13 @@ impl Source {
 
     /// As many whole lines as a batch has room for. A longer line goes in pieces, which the site turns away and counts.
     pub fn read_lines(&mut self, offset: u64) -> io::Result<Vec<u8>> {
-        let mut bytes = self.read(offset, BATCH_BYTES)?;
-        let none = if bytes.len() as u64 >= BATCH_BYTES { bytes.len() } else { 0 };
+        self.read_lines_within(offset, BATCH_BYTES)
+    }
+
+    /// The same, for a batch with so much room.
+    pub fn read_lines_within(&mut self, offset: u64, room_bytes: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = self.read(offset, room_bytes)?;
+        let none = if bytes.len() as u64 >= room_bytes { bytes.len() } else { 0 };
         bytes.truncate(memchr::memrchr(b'\n', &bytes).map_or(none, |at| at + 1));
         Ok(bytes)
     }

@@ -5,7 +5,7 @@
 //! own times, within the time in which they gathered.
 //!
 //! `tail` is away whenever it has not reached the end of its logs for 2 s. A backlog goes in batches that each stand
-//! for a 50th of their age, from 0.5 to 2 s, and beyond ten minutes for a 300th. After a flush, what it has covered
+//! for a 50th of their age, from 0.5 to 2 s, and beyond ten minutes for a 300th; or for three times as long as a batch takes. After a flush, what it has covered
 //! trails by that flush's span, until twice the span has passed with no other.
 
 use std::io;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::breaks::{split, time_at_end};
 use super::source::Source;
-use crate::clock::{BATCH_MS, Clock, longest_batch_ms};
+use crate::clock::{BATCH_MS, Clock, Pace, longest_batch_ms};
 use crate::shipper::{Health, Notice};
 
 /// A hole spans a whole tick at least.
@@ -51,6 +51,7 @@ pub enum Loss {
 pub struct Round<'a> {
     pub format: &'a LogFormat,
     pub clock: &'a Clock,
+    pub pace: Pace,
     pub now_ms: u64,
     /// The earliest date of its lines. None if they are all dated now.
     pub floor_ms: Option<u64>,
@@ -141,7 +142,8 @@ impl Round<'_> {
     /// they gathered are spread evenly over it, up to the file's last change.
     pub fn take(&mut self, file: &Source, offset: u64, lines: &[u8]) -> io::Result<usize> {
         let Some(floor_ms) = self.floor_ms.filter(|_| !lines.is_empty()) else { return Ok(lines.len()) };
-        let until_ms = floor_ms + longest_batch_ms(self.now_ms.saturating_sub(floor_ms));
+        let until_ms =
+            floor_ms + longest_batch_ms(self.now_ms.saturating_sub(floor_ms), self.pace.least_batch_ms());
         let has_times =
             self.date(time_at_end(lines, self.format)).is_some_and(|ms| ms + BATCH_MS >= floor_ms);
         let start_ms = if floor_ms == 0 { self.clock.of(file.made()?) } else { floor_ms };

@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 
-/// A failed call, answered as `{"error": "…"}`.
+/// A failed call, answered as `{"error": "…", "server": "safezone"}`.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
@@ -25,6 +25,17 @@ pub(super) struct Withheld;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ErrorBody {
     pub error: String,
+    /// A proxy's own errors may have the same status and shape, and say nothing of what a node would have done.
+    #[serde(default)]
+    server: String,
+}
+
+impl ErrorBody {
+    const SERVER: &str = "safezone";
+
+    pub fn is_from_a_node(&self) -> bool {
+        self.server == Self::SERVER
+    }
 }
 
 impl ApiError {
@@ -71,7 +82,8 @@ impl IntoResponse for ApiError {
         let passing = matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
         let retry = passing.then_some([(RETRY_AFTER, self.retry_after_s)]);
         let withheld = self.is_withheld.then_some(Extension(Withheld));
-        (self.status, retry, withheld, Json(ErrorBody { error: self.message })).into_response()
+        let body = ErrorBody { error: self.message, server: ErrorBody::SERVER.into() };
+        (self.status, retry, withheld, Json(body)).into_response()
     }
 }
 

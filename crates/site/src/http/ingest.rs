@@ -66,6 +66,9 @@ pub struct Answer {
     /// With `source`: the declared fields that hold a scraped series' labels, such as `__series__`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub series_fields: Vec<String>,
+    /// With `source`: whether this very body has no line that is a record or a flaw, even if the answer is an earlier body's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_no_records: bool,
 }
 
 impl Answer {
@@ -87,6 +90,7 @@ impl Answer {
             longest_interval_ms: None,
             counts_lines: false,
             series_fields: Vec::new(),
+            has_no_records: false,
         }
     }
 }
@@ -258,7 +262,7 @@ impl Api {
         };
 
         for _ in 0..ATTEMPTS {
-            let (outcome, problems) = match self.submit(&upload).await {
+            let (outcome, problems, is_empty) = match self.submit(&upload).await {
                 Ok(submitted) => submitted,
                 Err(error) => return Ok((format, self.first_answer_or(error, key, &head.headers).await?)),
             };
@@ -270,6 +274,7 @@ impl Api {
                             longest_interval_ms,
                             counts_lines,
                             series_fields,
+                            has_no_records: is_empty && upload.claim.is_some(),
                             ..Answer::new(log, receipt, problems)
                         },
                     ));
@@ -303,11 +308,11 @@ impl Api {
         Some(first.map(|(log, receipt)| Answer::new(log, receipt, Vec::new())))
     }
 
-    /// Does all the work on a batch that needs no lock, and hands it to the writer.
+    /// Does all the work on a batch that needs no lock, and hands it to the writer. Also says whether the body has no records.
     async fn submit(
         &self,
         upload: &Upload<'_>,
-    ) -> Result<(oneshot::Receiver<Outcome>, Vec<Problem>), ApiError> {
+    ) -> Result<(oneshot::Receiver<Outcome>, Vec<Problem>, bool), ApiError> {
         let (decoders, now) = (self.decoders(), self.now());
         let rules = Arc::clone(&decoders.rules);
         let (decoder, body) =
@@ -380,7 +385,7 @@ impl Api {
             _room: Box::new((Arc::clone(&upload.room), more_room)),
         };
         self.shared.inbox.submit(submission);
-        Ok((outcome, problems))
+        Ok((outcome, problems, records == 0 && rejected == 0 && late == 0))
     }
 
     pub(super) fn now(&self) -> Now {

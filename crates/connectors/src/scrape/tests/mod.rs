@@ -23,7 +23,7 @@ fn play(wanted: &str, pages: &[&str]) -> Vec<(bool, Vec<Value>)> {
                 increases: vec![Increase { since_ms: now_ms, ..increase }],
                 ..Backlog::new(now_ms, now_ms)
             };
-            for mut record in whole.batches().flat_map(|(_, lines)| parse(&lines)) {
+            for mut record in whole.batches(0).flat_map(|(_, lines)| parse(&lines)) {
                 record["age"] = json!(age);
                 records.push(record);
             }
@@ -260,7 +260,7 @@ fn increases_are_spread_evenly_in_batches_of_up_to_two_seconds_and_add_up_exactl
     let mut counters = Counters::default();
     counters.update(1_000, page(0.0));
     let batches = Vec::from_iter(
-        counters.update(61_000, page(60.0)).batches().map(|(end_ms, lines)| (end_ms, parse(&lines))),
+        counters.update(61_000, page(60.0)).batches(0).map(|(end_ms, lines)| (end_ms, parse(&lines))),
     );
     let starts = [1_000].into_iter().chain(batches.iter().map(|(end_ms, _)| *end_ms));
     let seconds =
@@ -276,7 +276,7 @@ fn increases_are_spread_evenly_in_batches_of_up_to_two_seconds_and_add_up_exactl
         assert!(is_even, "{name}: {parts:?}");
         assert!((parts.iter().sum::<f64>() - 60.0 * rate).abs() < 1e-9, "{name}");
     }
-    assert_eq!(counters.update(62_100, page(61.0)).batches().count(), 1, "an ordinary reading");
+    assert_eq!(counters.update(62_100, page(61.0)).batches(0).count(), 1, "an ordinary reading");
 }
 
 #[test]
@@ -284,7 +284,7 @@ fn a_month_away_takes_a_few_thousand_batches() {
     let (mut counters, wanted) = (Counters::default(), ["r".to_owned()]);
     counters.update(1_000, read("r 0", &wanted).unwrap());
     let backlog = counters.update(2_592_001_000, read("r 259200000", &wanted).unwrap());
-    let weights = Vec::from_iter(backlog.batches().map(|(_, lines)| weight(parse(&lines).iter())));
+    let weights = Vec::from_iter(backlog.batches(0).map(|(_, lines)| weight(parse(&lines).iter())));
     assert_eq!(
         (weights.len() / 1000, weights.iter().sum::<u64>(), weights.last()),
         (2, 259_200_000, Some(&50))
@@ -354,4 +354,14 @@ fn an_unrelated_gauge_of_health_hides_no_metric_that_has_yet_to_count() {
     let played = play("e", &pages);
     assert!(played[0].0);
     assert!(played[1].0, "the source is down");
+}
+
+#[test]
+fn a_backlog_for_a_slow_site_has_fewer_batches_and_the_same_weight() {
+    let increase =
+        super::backlog::Increase { since_ms: 1_000, weight: 600, fraction: 0.0, fields: r#"{"a":1}"#.into() };
+    let backlog = super::Backlog { increases: vec![increase], ..super::Backlog::new(1_000, 7_000) };
+    let weights =
+        |least_ms| Vec::from_iter(backlog.batches(least_ms).map(|(_, it)| weight(parse(&it).iter())));
+    assert_eq!((weights(0), weights(3_000)), (vec![50; 12], vec![300; 2]));
 }

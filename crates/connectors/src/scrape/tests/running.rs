@@ -123,7 +123,7 @@ async fn rig(pages: &[&'static str]) -> (Arc<Mutex<Rig>>, String) {
             rig.weights.entry((key, number)).or_insert(weight(parse(&body).iter()));
         }
         match rig.is_deaf {
-            true => StatusCode::FORBIDDEN.into_response(),
+            true => safezone_net::http::ApiError::new(StatusCode::FORBIDDEN, "no").into_response(),
             false => axum::Json(json!({"accepted": 1, "rejected": 0, "longest_interval_ms": 1000, "series_fields": ["__series__without__instance"]})).into_response(),
         }
     };
@@ -215,4 +215,13 @@ async fn records_have_the_fields_of_their_series_that_the_site_asks_for_also_aft
         run(&args(&url, &["--state", &state, "--label", "job=api"]), 1).await.unwrap();
     }
     assert_eq!(rig.lock().unwrap().records[0]["__series__without__instance"], r#"{a="x", job="api"}"#);
+}
+
+#[test]
+fn a_state_that_a8ed07c0_saved_opens_with_its_backlog() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("state"), include_bytes!("state-a8ed07c0")).unwrap();
+    let state = crate::scrape::State::load(&dir.path().join("state")).unwrap().0.unwrap();
+    let batches = Vec::from_iter(state.backlog.unwrap().batches(state.least_batch_ms));
+    assert_eq!((batches.len(), weight(parse(&batches[0].1).iter())), (1, 100));
 }

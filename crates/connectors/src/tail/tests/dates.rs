@@ -196,3 +196,15 @@ fn on_an_old_copy_of_its_state_it_sends_no_line_again_and_leaves_a_hole_for_thos
         assert_eq!(follower.state.number as usize, 70 + sent.len());
     }
 }
+
+#[test]
+fn each_batch_of_a_backlog_stands_for_longer_than_a_slow_site_takes_over_it() {
+    for (took_ms, batches) in [(5, 30..=45), (1_000, 6..=8)] {
+        let (bench, mut follower) = away_for(20, &["a.log"]);
+        bench.write("a.log", aged((0..200).rev()));
+        (0..3).for_each(|_| follower.pace.note(Duration::from_millis(took_ms), 1_000));
+        let sent = send_all(&mut follower);
+        assert!(batches.contains(&sent.len()), "{sent:?}");
+        assert_covers_all_from(20, &sent);
+    }
+}
