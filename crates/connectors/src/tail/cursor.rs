@@ -67,6 +67,16 @@ impl Cursor {
         Ok(cursor)
     }
 
+    /// A cursor after the last whole line among a file's first bytes.
+    pub fn within(source: &mut Source, bytes: u64) -> io::Result<Self> {
+        let offset = bytes.saturating_sub(BATCH_BYTES);
+        let lines = source.read_lines_within(offset, bytes - offset)?;
+        let mut cursor =
+            Self { sent_bytes: offset + lines.len() as u64, ..Self::new(source, &source.head()?, None) };
+        cursor.note_end(&lines);
+        Ok(cursor)
+    }
+
     pub fn seen_bytes(&self) -> u64 {
         self.sent_bytes + self.sending_bytes
     }

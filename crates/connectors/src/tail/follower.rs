@@ -13,6 +13,7 @@ use safezone_net::files;
 use super::TailArgs;
 use super::breaks::split;
 use super::chain::{Chain, Place};
+use super::growing::{self, Grown};
 use super::pattern::Logs;
 use super::source::{Fingerprint, Source};
 use super::state::State;
@@ -35,6 +36,8 @@ pub struct Follower {
     pub chains: Vec<Chain>,
     /// What [`Logs::files`] last gave.
     files: Vec<PathBuf>,
+    /// Those of them that match, and are named as rotations.
+    rotations: Vec<PathBuf>,
     /// Whether this run has drawn the stream's name. One that was saved may be in a copy of the state too.
     has_own_stream: bool,
     /// Why a log could not be read for the last batch. The others are sent all the same.
@@ -70,12 +73,20 @@ impl Follower {
             saved_ms: None,
             chains,
             files,
+            rotations: Vec::new(),
             has_own_stream: false,
             failure: None,
             pace: Pace::default(),
         };
         if follower.state.logs != follower.logs.description() {
             follower.discover(Some(is_first))?;
+            follower.state.watches = None;
+            growing::look(
+                &mut follower.state.watches,
+                &follower.rotations,
+                &follower.files,
+                &follower.chains,
+            );
             follower.state.logs = follower.logs.description();
         }
         follower.save().with_context(cannot_keep)?;
@@ -85,12 +96,16 @@ impl Follower {
     /// Gives each log a chain. One that has appeared is read from its start. For logs that it has only now been given,
     /// `is_first` says whether it has never followed any.
     fn discover(&mut self, is_first: Option<bool>) -> anyhow::Result<()> {
-        let files = self.logs.files();
+        let files;
+        (files, self.failure) = self.logs.files();
+        if let Some(failure) = self.failure.take_if(|_| is_first.is_some()) {
+            bail!(failure);
+        }
         if files == self.files && is_first.is_none() {
             return Ok(());
         }
         let known = BTreeSet::from_iter(self.chains.iter().map(|chain| chain.log.clone()));
-        let logs = self.logs.among(&files, &self.args.rotated, &known);
+        let (logs, rotations) = self.logs.among(&files, &self.args.rotated, &known);
         let is_given = |log: &PathBuf| logs.iter().any(|it| it.canonicalize().is_ok_and(|it| it == *log));
         // A log that no longer matches is followed until its files are gone, unless it was given by an earlier pattern.
         self.chains.retain(|it| {
@@ -122,8 +137,24 @@ impl Follower {
             }
             self.chains.push(chain);
         }
-        self.files = files;
+        (self.files, self.rotations) = (files, rotations.into_iter().collect());
         Ok(())
+    }
+
+    /// Follows a file that is named as a rotation and has lines of its own, unless it has just turned out to be a log's copy.
+    fn take_as_log(&mut self, path: &Path, grown: Grown) -> io::Result<bool> {
+        if self.chains.iter().any(|it| it.follows(grown.identity)) {
+            return Ok(false);
+        }
+        let (format, rotated) = (self.args.log_format.clone(), self.args.rotated.clone());
+        let mut chain = Chain::new(path.into(), format, rotated, Place::new(SystemTime::now()));
+        let has_begun = chain.begin_after(grown.identity, grown.settled_bytes)?;
+        if has_begun {
+            tracing::info!(log = %path.display(), "a file that is named as a rotation gains lines of its own; following it");
+            self.rotations.retain(|it| it != path);
+            self.chains.push(chain);
+        }
+        Ok(has_begun)
     }
 
     /// Whether there were more lines than the last batch had room for.
@@ -144,7 +175,7 @@ impl Follower {
     pub fn next(&mut self) -> anyhow::Result<Option<Batch>> {
         let now_ms = self.state.clock.now_ms();
         self.discover(None)?;
-        self.failure = None;
+        let grown = growing::look(&mut self.state.watches, &self.rotations, &self.files, &self.chains);
         let mut readable = Vec::new();
         for index in 0..self.chains.len() {
             let (chain, others) = one_and_others(&mut self.chains, index);
@@ -156,6 +187,13 @@ impl Follower {
                 Err(error) => self.failure = Some(cannot_read(&chain.log, error)),
             }
         }
+        for (path, grown) in grown {
+            match grown.and_then(|it| self.take_as_log(&path, it)) {
+                Ok(is_new) => readable.extend(is_new.then(|| self.chains.len() - 1)),
+                Err(error) => self.failure = Some(cannot_read(&path, error)),
+            }
+        }
+        self.failure = self.failure.take().or_else(|| self.logs.successors.as_ref()?.failure(&self.chains));
         let (lines, chosen_earlier_ms) = match self.in_flight()? {
             Some(lines) => (lines, Some(self.state.chosen_ms)),
             None => (self.choose(now_ms, &readable)?, None),

@@ -8,14 +8,17 @@ mod breaks;
 mod chain;
 mod cursor;
 mod follower;
+mod growing;
 mod gzip;
 mod pattern;
 mod rotations;
 mod source;
 mod state;
+mod successors;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod walk;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -11,10 +11,12 @@ use glob::{MatchOptions, Pattern};
 use regex::Regex;
 
 use super::rotations::{Rotated, uncompressed};
+use super::successors::Successors;
+use super::walk::Matches;
 
 /// A day, perhaps with a time, as Tomcat, cronolog and rotatelogs put into a log's name.
 static DATE: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?:^|[^0-9a-zA-Z])(20[0-9]{2}[-_.]?(?:0[1-9]|1[0-2])[-_.]?[0-3][0-9](?:[-_.:T]?[0-9]{2}){0,3})(?:[^0-9a-zA-Z]|$)")
+    Regex::new(r"(?:^|[^0-9])(20[0-9]{2}[-_.]?(?:0[1-9]|1[0-2])[-_.]?[0-3][0-9](?:[-_.:T]?[0-9]{2}){0,3})(?:[^0-9]|$)")
         .expect("it is valid")
 });
 
@@ -24,6 +26,7 @@ pub struct Logs {
     pub pattern: Option<Pattern>,
     /// Whether the path is that of one log, even if its date stands for every other.
     pub names_a_log: bool,
+    pub successors: Option<Successors>,
 }
 
 impl Logs {
@@ -37,9 +40,16 @@ impl Logs {
             let digits = date.as_str().replace(|it: char| it.is_ascii_digit(), "[0-9]");
             [Pattern::escape(before), digits, Pattern::escape(after)].concat()
         });
-        let pattern = if names_a_log { any_date } else { Some(text.to_string()) };
+        let given = match names_a_log {
+            true => Pattern::escape(&text),
+            false if text.ends_with("/**") => format!("{text}/*"),
+            false => text.to_string(),
+        };
+        let (successors, pattern) =
+            (Successors::new(&given), if names_a_log { any_date } else { Some(given) });
         let pattern = pattern.as_deref().map(Pattern::new).transpose();
-        Ok(Self { pattern: pattern.with_context(|| format!("{text} is a bad pattern"))?, path, names_a_log })
+        let pattern = pattern.with_context(|| format!("{text} is a bad pattern"))?;
+        Ok(Self { pattern, path, names_a_log, successors })
     }
 
     /// Stands for the logs, whichever day's name they were given by.
@@ -49,22 +59,23 @@ impl Logs {
         any_date.unwrap_or_else(|| self.path.display().to_string())
     }
 
-    /// The paths that match, and those that begin as a match does.
-    pub fn files(&self) -> Vec<PathBuf> {
-        let Some(pattern) = &self.pattern else { return vec![self.path.clone()] };
-        let files = glob::glob(&format!("{}*", pattern.as_str().trim_end_matches('*')));
-        files.into_iter().flatten().flatten().collect()
+    /// The files that match, and those that begin as a match does; and why there may be others.
+    pub fn files(&self) -> (Vec<PathBuf>, Option<String>) {
+        let Some(pattern) = &self.pattern else { return (vec![self.path.clone()], None) };
+        let Matches { files, failure, .. } =
+            Matches::of(&format!("{}*", pattern.as_str().trim_end_matches('*')));
+        (files, failure)
     }
 
-    /// The logs among those files. A file is none if it is a link to another, or is the rotation of another, which may be
-    /// `known` and missing just now. A log that has been compressed is one although it is gone.
+    /// The logs among those files, and the matches that are named as rotations of a log, which may be `known` and missing just
+    /// now. A link to another file is neither. A log that has been compressed is one although it is gone.
     pub fn among(
         &self,
         files: &[PathBuf],
         rotated: &Rotated,
         known: &BTreeSet<PathBuf>,
-    ) -> BTreeSet<PathBuf> {
-        let Some(pattern) = &self.pattern else { return files.iter().cloned().collect() };
+    ) -> (BTreeSet<PathBuf>, BTreeSet<PathBuf>) {
+        let Some(pattern) = &self.pattern else { return (files.iter().cloned().collect(), BTreeSet::new()) };
         let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
         let is_match = |path: &PathBuf| pattern.matches_path_with(path, options);
         let log_of = |file: &PathBuf| {
@@ -73,7 +84,7 @@ impl Logs {
                 is_match(&plain) && (!is_match(file) || known.contains(&plain) || plain.is_file());
             Some(if is_compressed { plain } else { file.clone() }).filter(is_match)
         };
-        let mut logs = Vec::from_iter(files.iter().filter(|it| it.is_file()).filter_map(log_of));
+        let mut logs = Vec::from_iter(files.iter().filter_map(log_of));
         // Of two hard links, the one with the longer name has the date.
         logs.sort_by_cached_key(|log| (log.is_symlink(), Reverse(log.as_os_str().len())));
         let mut inodes = HashSet::new();
@@ -83,6 +94,6 @@ impl Logs {
                 logs.iter().chain(known).filter(|it| it.as_os_str().len() < file.as_os_str().len());
             others.any(|log| log.parent() == file.parent() && rotated.is_of(file, log))
         };
-        logs.iter().filter(|log| !is_rotation(log)).cloned().collect()
+        logs.iter().cloned().partition(|log| known.contains(log) || !is_rotation(log))
     }
 }

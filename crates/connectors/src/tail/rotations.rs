@@ -55,8 +55,7 @@ pub struct Rotation {
 impl Rotation {
     /// Whether it is named as an archive, and is still too short to show its compressor. Its bytes are then no text.
     pub fn is_begun_archive(&self) -> bool {
-        let path = self.path.to_string_lossy();
-        uncompressed(&path) != path && self.file_bytes < MAGIC_BYTES
+        is_named_as_archive(&self.path) && self.file_bytes < MAGIC_BYTES
     }
 
     /// Whether it is plain text, and its head is all of it.
@@ -145,6 +144,11 @@ pub fn list(
 pub fn paths_of(log: &Path) -> impl Iterator<Item = PathBuf> {
     let target = |link: &PathBuf| Some(files::parent(link).join(fs::read_link(link).ok()?));
     iter::successors(Some(log.to_owned()), target).take(1 + MAX_LINKS)
+}
+
+pub fn is_named_as_archive(path: &Path) -> bool {
+    let path = path.to_string_lossy();
+    uncompressed(&path) != path
 }
 
 pub fn uncompressed(name: &str) -> &str {

@@ -1,5 +1,8 @@
 //! One open file of a log, read as text whether or not it is compressed.
+//!
+//! A server may lengthen its log ahead of time, and write into the zeros. So a plain file's text ends at its last other byte.
 
+use std::cell::Cell;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::ops::Range;
@@ -17,6 +20,8 @@ use super::gzip::Inflater;
 pub const BATCH_BYTES: u64 = 1 << 20;
 /// How much of a file's beginning stands for its content.
 pub const HEAD_BYTES: u64 = 4096;
+/// The zeros at a file's end are read in pieces of this size.
+const ZEROS_BYTES: u64 = 64 << 10;
 
 /// Tells files apart across renames. The time of birth is there because inodes are used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,6 +64,8 @@ pub struct Source {
     pub identity: Identity,
     file: Arc<File>,
     inflater: Inflater,
+    /// The length that it had when it last ended in zeros, and that of its text then.
+    padded: Cell<(u64, u64)>,
 }
 
 impl Source {
@@ -73,7 +80,12 @@ impl Source {
         match File::open(path) {
             Ok(file) => {
                 let identity = Identity::of(&file.metadata()?);
-                Ok(Some(Self { identity, file: file.into(), inflater: Inflater::default() }))
+                Ok(Some(Self {
+                    identity,
+                    file: file.into(),
+                    inflater: Inflater::default(),
+                    padded: Cell::default(),
+                }))
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
@@ -92,7 +104,12 @@ impl Source {
 
     /// The same file, with nothing of it read yet.
     pub fn reopen(&self) -> Self {
-        Self { identity: self.identity, file: Arc::clone(&self.file), inflater: Inflater::default() }
+        Self {
+            identity: self.identity,
+            file: Arc::clone(&self.file),
+            inflater: Inflater::default(),
+            padded: self.padded.clone(),
+        }
     }
 
     pub fn is_compressed(&self) -> io::Result<bool> {
@@ -102,12 +119,15 @@ impl Source {
     /// Whether its text is known to be shorter than this. That of a compressed file is not known without reading it,
     /// unless the file has shrunk.
     pub fn is_shorter_than(&self, bytes: u64) -> io::Result<bool> {
-        Ok(self.metadata()?.len() < if self.is_compressed()? { self.inflater.file_bytes() } else { bytes })
+        match self.is_compressed()? {
+            true => Ok(self.metadata()?.len() < self.inflater.file_bytes()),
+            false => Ok(self.plain_bytes()? < bytes),
+        }
     }
 
     /// How long its text is known to be. That of a compressed file is known only as far as it has been read.
     pub fn known_bytes(&self) -> io::Result<u64> {
-        Ok(if self.is_compressed()? { self.inflater.text_end() } else { self.metadata()?.len() })
+        Ok(if self.is_compressed()? { self.inflater.text_end() } else { self.plain_bytes()? })
     }
 
     /// Makes what has been read outlast a power loss, as the note that it was sent will. A server never syncs its log.
@@ -119,7 +139,7 @@ impl Source {
     /// The first [`HEAD_BYTES`] of its text, as they are now.
     pub fn head(&self) -> io::Result<Vec<u8>> {
         if !self.is_compressed()? {
-            return self.read_raw(0, HEAD_BYTES);
+            return self.read_plain(0, HEAD_BYTES);
         }
         Inflater::default().read(&self.file, self.metadata()?.len().min(4 * HEAD_BYTES), 0, HEAD_BYTES)
     }
@@ -127,7 +147,7 @@ impl Source {
     /// Up to `limit_bytes` of its text. A compressed file is cheap to read only at offsets that never fall.
     pub fn read(&mut self, offset: u64, limit_bytes: u64) -> io::Result<Vec<u8>> {
         if !self.is_compressed()? {
-            return self.read_raw(offset, limit_bytes);
+            return self.read_plain(offset, limit_bytes);
         }
         let (known_damage, file_bytes) = (self.inflater.damaged_at(), self.metadata()?.len());
         let text = self.inflater.read(&self.file, file_bytes, offset, limit_bytes)?;
@@ -176,6 +196,39 @@ impl Source {
         let (lines, length) = self.reopen().last_lines()?;
         let last = lines.split_inclusive(|&byte| byte == b'\n').next_back().unwrap_or_default();
         Ok(Fingerprint(xxh3_64_with_seed(last, length)))
+    }
+
+    /// The length of a plain file, without the zeros at its end.
+    fn plain_bytes(&self) -> io::Result<u64> {
+        let (file_bytes, (known_bytes, known_end)) = (self.metadata()?.len(), self.padded.get());
+        let is_text = |end: u64| io::Result::Ok(end == 0 || self.read_raw(end - 1, 1)? != [0]);
+        let end_within = |offset: u64| {
+            let last = self.read_raw(offset, ZEROS_BYTES)?.iter().rposition(|&byte| byte != 0);
+            io::Result::Ok(last.map(|at| offset + at as u64 + 1))
+        };
+        if is_text(file_bytes)? {
+            return Ok(file_bytes);
+        }
+        // The zeros are searched once for each length of the file. From then on, text comes where the text ended.
+        let mut end = known_end;
+        if known_bytes != file_bytes || !is_text(end)? {
+            let mut ends =
+                (0..file_bytes.div_ceil(ZEROS_BYTES)).rev().map(|nth| end_within(nth * ZEROS_BYTES));
+            end = ends.find_map(Result::transpose).transpose()?.unwrap_or(0);
+        }
+        while let Some(later) = end_within(end)? {
+            end = later;
+        }
+        self.padded.set((file_bytes, end));
+        Ok(end)
+    }
+
+    fn read_plain(&self, offset: u64, limit_bytes: u64) -> io::Result<Vec<u8>> {
+        let bytes = self.read_raw(offset, limit_bytes)?;
+        if bytes.last().is_none_or(|&last| last != 0) {
+            return Ok(bytes);
+        }
+        self.read_raw(offset, self.plain_bytes()?.saturating_sub(offset).min(limit_bytes))
     }
 
     fn read_raw(&self, offset: u64, limit_bytes: u64) -> io::Result<Vec<u8>> {

@@ -9,6 +9,7 @@ use safezone_net::files;
 use serde::{Deserialize, Serialize};
 
 use super::chain::Place;
+use super::growing::Watch;
 use super::pattern::Logs;
 use super::source::Fingerprint;
 use super::timeline::{Loss, Timeline};
@@ -34,6 +35,9 @@ pub struct State {
     pub logs: String,
     /// Of each log.
     pub places: Vec<(String, Place)>,
+    /// Of the matches that are named as rotations, once those have been looked at.
+    #[serde(default)]
+    pub watches: Option<Vec<Watch>>,
 }
 
 /// As 0.2.0 and earlier saved it, for one log.

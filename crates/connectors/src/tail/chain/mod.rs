@@ -150,7 +150,7 @@ impl Chain {
             |it: &&mut Rotation| self.links.iter().any(|link| link.cursor.identity == it.source.identity);
         listing.rotations.iter_mut().filter(was_log).for_each(|it| it.made = it.modified);
         let loss = if self.is_unwatched() || self.is_behind() { Loss::Lines } else { Loss::Moment };
-        let has_lost_a_file = self.has_lost_a_file(&listing)?;
+        let has_lost_a_file = self.has_lost_a_file(&listing)? || self.has_missed_an_unreadable_file()?;
         // A server may write on to a rotated file until a later one has been seen to have lines.
         let last_written = self.links.iter().rposition(|link| !link.cursor.is_blank()).unwrap_or(0);
         self.find_own_files(&mut listing)?;
@@ -166,7 +166,7 @@ impl Chain {
             tracing::warn!(
                 log = %self.log.display(),
                 "lines may be lost, since the log may have gone unseen to a file that is not among its rotations; \
-                 give --rotated if they have other names or places"
+                 give --rotated if they have other names or places, and let this user read them"
             );
             self.loss = self.loss.max(Some(loss));
         }
@@ -212,6 +212,18 @@ impl Chain {
             }
         }
         Ok(false)
+    }
+
+    /// Whether a rotation that was written to while nobody looked cannot be opened.
+    fn has_missed_an_unreadable_file(&self) -> io::Result<bool> {
+        let is_missed = |path: &PathBuf| {
+            fs::metadata(path).is_ok_and(|file| {
+                file.is_file()
+                    && file.modified().is_ok_and(|it| it > self.place.looked)
+                    && Source::open(path).is_err()
+            })
+        };
+        Ok(self.is_unwatched() && !self.links.is_empty() && self.names()?.keys().any(is_missed))
     }
 
     /// Whether some rotation was last modified at one of these times.
@@ -373,6 +385,16 @@ impl Chain {
                 .filter(|link| !link.cursor.is_in_copy)
                 .flat_map(|link| &link.source)
                 .any(|it| modified(it) >= Some(self.place.looked))
+    }
+
+    /// Whether one of its cursors is in this file.
+    pub fn follows(&self, file: Identity) -> bool {
+        self.links.iter().any(|link| link.cursor.identity == file)
+    }
+
+    /// When the log had last been written to, as of the last survey.
+    pub fn last_written(&self) -> SystemTime {
+        self.place.looked
     }
 
     /// Whether it follows no file.

@@ -11,6 +11,7 @@ use crate::tail::breaks::Recent;
 use crate::tail::cursor::Cursor;
 use crate::tail::rotations::{self, Rotation};
 use crate::tail::source::{Fingerprint, Identity, Source};
+use crate::tail::timeline::Loss;
 
 const MAX_FINISHED: usize = 512;
 const MAX_ENDS: usize = 64;
@@ -84,6 +85,20 @@ impl Place {
 }
 
 impl Chain {
+    /// Begins in the log's file at a length that it once had. False if the log is no longer that file.
+    pub fn begin_after(&mut self, identity: Identity, file_bytes: u64) -> io::Result<bool> {
+        self.begin(true)?;
+        let link = self.links.last_mut().filter(|it| it.cursor.identity == identity);
+        let Some(Link { cursor, source: Some(file), .. }) = link else { return Ok(false) };
+        if file_bytes > 0 && file.is_compressed()? {
+            // Its length says nothing of how much text it had.
+            (*cursor, self.loss) = (Cursor::at_end(file)?, Some(Loss::Lines));
+        } else if file_bytes > 0 {
+            *cursor = Cursor::within(file, file_bytes)?;
+        }
+        Ok(true)
+    }
+
     /// Passes over the rotations that are there now, and unless `from_start` over what the log holds.
     pub fn begin(&mut self, from_start: bool) -> io::Result<()> {
         for rotation in rotations::list(|| self.names(), SystemTime::UNIX_EPOCH)? {

@@ -97,7 +97,8 @@ impl Chain {
         };
         let is_named =
             is_named_after(path, &self.log) || self.rotated.patterns.iter().any(|it| it.matches_path(path));
-        self.links.iter().any(|link| link.cursor.identity == file.identity)
+        self.follows(file.identity)
+            || path == self.log
             || (is_named || !is_a_log) && file.head().is_ok_and(is_known)
     }
 }

@@ -9,6 +9,7 @@ mod patterns;
 mod random;
 mod released;
 mod rotators;
+mod unread;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

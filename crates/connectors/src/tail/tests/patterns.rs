@@ -167,14 +167,14 @@ fn a_log_that_a_new_pattern_leaves_out_is_no_longer_followed() {
 }
 
 #[test]
-fn a_number_before_the_extension_is_a_rotations_unless_there_are_none() {
-    for (words, expected) in [("@*.log", "a c"), ("@*.log --rotated none", "a b c")] {
+fn a_log_with_a_number_before_its_extension_is_followed_from_its_first_new_line() {
+    for words in ["@*.log", "@*.log --rotated none"] {
         let mut bench = Bench::given(words);
         let logs = [("web.log", "a\n"), ("web.1.log", "b\n"), ("web-1.log", "c\n")];
         logs.into_iter().for_each(|(name, _)| bench.write_old(name));
         let mut follower = bench.start();
         logs.into_iter().for_each(|(name, line)| bench.write(name, line));
-        assert_eq!(bench.drain(&mut follower), expected);
+        assert_eq!(bench.drain(&mut follower), "a b c");
     }
 }
 

@@ -1,0 +1,213 @@
+//! Whatever matches is read, or the site is told that it is not.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+use std::time::{Duration, SystemTime};
+
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+
+use super::{Bench, gzip, numbered};
+
+impl Bench {
+    /// Even root may not read it afterward, on this thread.
+    fn set_mode(&self, name: &str, mode: u32) {
+        let sets = capabilities(None).unwrap();
+        let effective = sets.effective - CapabilitySet::DAC_OVERRIDE - CapabilitySet::DAC_READ_SEARCH;
+        set_capabilities(None, rustix::thread::CapabilitySets { effective, ..sets }).unwrap();
+        fs::set_permissions(self.path(name), fs::Permissions::from_mode(mode)).unwrap();
+    }
+}
+
+#[test]
+fn a_directory_that_cannot_be_read_is_a_failure_until_it_can_and_then_nothing_is_lost() {
+    for (pattern, mode) in
+        [("@*/a.log", 0o000), ("@*/a.log", 0o400), ("@*/*.log", 0o100), ("@**/*.log", 0o000)]
+    {
+        let mut bench = Bench::given(pattern);
+        ["shop/a.log", "lost+found/a"].into_iter().for_each(|name| bench.write_old(name));
+        bench.set_mode("lost+found", 0);
+        let mut follower = bench.start();
+        fs::create_dir(bench.path("blog")).unwrap();
+        [("shop/a.log", "a\n"), ("blog/a.log", "b\n")]
+            .into_iter()
+            .for_each(|(name, line)| bench.write(name, line));
+        bench.set_mode("blog", mode);
+        assert_eq!(bench.drain(&mut follower), "a");
+        assert!(follower.failure.as_ref().unwrap().contains("blog"), "{pattern}");
+        assert!(bench.start_with(&["--state", "@other"]).is_err());
+        ["blog", "lost+found"].into_iter().for_each(|name| bench.set_mode(name, 0o700));
+        bench.write("lost+found/a", "");
+        assert_eq!((&*bench.drain(&mut follower), follower.failure), ("a b", None));
+    }
+}
+
+#[test]
+fn a_match_that_is_a_pipe_or_has_a_name_that_is_no_text_is_a_failure() {
+    for is_pipe in [true, false] {
+        let mut bench = Bench::given("@*.log");
+        let mut follower = bench.start();
+        match is_pipe {
+            true => assert!(
+                std::process::Command::new("mkfifo").arg(bench.path("b.log")).status().unwrap().success()
+            ),
+            false => fs::write(bench.path("").join(OsStr::from_bytes(b"\xff.log")), "b\n").unwrap(),
+        }
+        bench.write("a.log", "a\n");
+        assert_eq!((&*bench.drain(&mut follower), follower.failure.is_some()), ("a", true));
+    }
+}
+
+#[test]
+fn a_link_is_followed_once_its_target_is_there() {
+    let mut bench = Bench::given("@*.log");
+    symlink("target", bench.path("a.log")).unwrap();
+    let mut follower = bench.start();
+    bench.drain(&mut follower);
+    bench.write("target", "a\n");
+    assert_eq!(bench.drain(&mut follower), "a");
+}
+
+#[test]
+fn a_missed_rotation_that_cannot_be_read_is_a_loss() {
+    let (mut bench, follower) = Bench::having_sent(numbered(0..500));
+    follower.close().unwrap();
+    bench.rename("log", "log.2");
+    bench.write("log.1", numbered(500..600));
+    File::open(bench.path("log.1"))
+        .unwrap()
+        .set_modified(SystemTime::now() + Duration::from_secs(1))
+        .unwrap();
+    bench.set_mode("log.1", 0);
+    bench.write("log", numbered(600..700));
+    let mut follower = bench.start();
+    bench.drain(&mut follower);
+    assert!(follower.has_lost());
+}
+
+#[test]
+fn two_stars_at_the_end_reach_every_depth_once_even_if_links_go_in_a_circle() {
+    let mut bench = Bench::given("@all/**");
+    ["all/a.log", "all/api/eu/b.log"].into_iter().for_each(|name| bench.write_old(name));
+    symlink("..", bench.path("all/api/up")).unwrap();
+    let mut follower = bench.start();
+    [("all/a.log", "a\n"), ("all/api/eu/b.log", "b\n")]
+        .into_iter()
+        .for_each(|(name, line)| bench.write(name, line));
+    assert_eq!((&*bench.drain(&mut follower), follower.failure), ("a b", None));
+}
+
+#[test]
+fn each_line_of_workers_whose_logs_are_named_as_rotations_counts_once_also_across_restarts() {
+    for (pattern, worker) in [("@*.log", "web.1.log"), ("@web*", "web.log.1"), ("@*.log", "web-20270110.log")]
+    {
+        for (is_there, is_running) in [(true, true), (true, false), (false, true), (false, false)] {
+            let mut bench = Bench::given(pattern);
+            bench.write("web.log", numbered(5_000..5_500));
+            is_there.then(|| bench.write(worker, numbered(6_000..6_500)));
+            let mut follower = bench.start();
+            for turn in 0..5 {
+                bench.write("web.log", numbered(200 * turn..200 * turn + 100));
+                bench.write(worker, numbered(200 * turn + 100..200 * turn + 200));
+                if !is_running {
+                    follower.close().unwrap();
+                    follower = bench.start();
+                }
+                bench.drain(&mut follower);
+            }
+            bench.assert_counts(&mut follower, 0..1_000);
+        }
+    }
+}
+
+#[test]
+fn a_rotation_that_grows_as_it_is_copied_or_compressed_is_not_sent() {
+    let (old, live) = (numbered(5_000..9_000), numbered(0..4_000));
+    for (name, bytes) in [
+        ("web.log.3", old.clone().into_bytes()),
+        ("web.log.3.gz", gzip(&old)),
+        ("web.log.1", live.clone().into_bytes()),
+    ] {
+        let mut bench = Bench::given("@web*");
+        bench.write("web.log.2", &old);
+        bench.write("web.log", "");
+        let mut follower = bench.start();
+        bench.write("web.log", &live);
+        for piece in bytes.chunks(bytes.len() / 7) {
+            bench.drain(&mut follower);
+            bench.write(name, piece);
+        }
+        match name {
+            "web.log.1" => fs::write(bench.path("web.log"), "").unwrap(),
+            _ => fs::remove_file(bench.path("web.log.2")).unwrap(),
+        }
+        bench.drain(&mut follower);
+        bench.assert_counts(&mut follower, 0..4_000);
+    }
+}
+
+#[test]
+fn a_date_between_letters_stands_for_any_date() {
+    let mut bench = Bench::given("@log20270110a.txt");
+    bench.write("log20270110a.txt", "");
+    let mut follower = bench.start();
+    bench.write("log20270111a.txt", "a\n");
+    assert_eq!(bench.drain(&mut follower), "a");
+}
+
+#[test]
+fn a_dated_log_that_has_stopped_while_a_later_one_grows_is_a_failure() {
+    for (log, other, is_later) in [
+        ("u_ex270110.log", "u_ex270111.log", true),
+        ("2027/01/31/access.log", "2027/02/01/access.log", true),
+        ("2027-01-10/access-20270110.log", "2027-01-11/access-20270111.log", true),
+        ("access-10-Jan-2027.log", "access-11-Jan-2027.log", true),
+        ("access-202701.log", "access-202702.log", true),
+        ("access_log.1799971200", "access_log.1800057600", true),
+        ("log20270110.txt", "log20270110_001.txt", true),
+        ("web1.log", "web2.log", false),
+        ("access-8080.log", "access-8443.log", false),
+        ("u_ex270110-1.log", "u_ex270111-2.log", false),
+    ] {
+        let mut bench = Bench::given(&format!("@{log}"));
+        [log, other].into_iter().for_each(|name| bench.write_old(name));
+        fs::remove_file(bench.path(other)).unwrap();
+        let mut follower = bench.start();
+        bench.drain(&mut follower);
+        assert_eq!(follower.failure, None);
+        bench.write(other, "a\n");
+        bench.drain(&mut follower);
+        assert_eq!(follower.failure.is_some(), is_later, "{other}");
+        bench.write(log, "b\n");
+        File::open(bench.path(log))
+            .unwrap()
+            .set_modified(SystemTime::now() + Duration::from_secs(60))
+            .unwrap();
+        assert_eq!((&*bench.drain(&mut follower), follower.failure), ("b", None));
+    }
+}
+
+#[test]
+fn a_log_that_is_lengthened_ahead_of_its_lines_is_read_as_they_come() {
+    for (is_running, ahead_bytes) in [(true, 3 << 20), (false, 3 << 20), (true, 2_000)] {
+        let mut bench = Bench::new();
+        let server = File::create(bench.path("log")).unwrap();
+        server.set_len(ahead_bytes).unwrap();
+        let (mut follower, mut end) = (bench.start(), 0);
+        for turn in 0..8 {
+            let lines = numbered(50 * turn..50 * (turn + 1));
+            server.write_all_at(lines.as_bytes(), end).unwrap();
+            end += lines.len() as u64;
+            if turn % 3 == 0 {
+                // In the end it lets go of the room that it has not used.
+                server.set_len(if turn == 6 { end } else { end + ahead_bytes }).unwrap();
+            }
+            if !is_running {
+                follower = bench.start();
+            }
+            bench.assert_counts(&mut follower, 0..50 * (turn + 1));
+            assert!(!follower.has_lost());
+        }
+    }
+}
