@@ -351,6 +351,7 @@ impl Api {
             claim: upload.claim.clone(),
             lines: Some(lines).filter(|_| !is_bygone),
             has_batch: true,
+            is_dropped: is_bygone && offered > 0,
             age_ticks: 0,
             lost_ticks: upload.gap_ms.map(|ms| ms / TICK_MS),
         };

@@ -43,6 +43,7 @@ const NAMELESS: u64 = 0;
 const SLACK_TICKS: u64 = 3;
 /// Older holes are forgotten.
 const MAX_HOLES: usize = 4_096;
+const MAX_OLD_HOLES: usize = 512;
 /// Requests wait for their tick to be sealed, unless there are more than this, or the time has been set back by more than this.
 const MAX_PENDING: usize = 65_536;
 const MAX_AHEAD_TICKS: u64 = 600;
@@ -65,6 +66,8 @@ pub struct Delivery {
     pub lines: Option<Lines>,
     /// Whether it has a batch, counted or not.
     pub has_batch: bool,
+    /// Whether that had records, which were dropped since its named source's interval is outside every window.
+    pub is_dropped: bool,
     /// How long before its arrival that is dated.
     pub age_ticks: u64,
     /// The shipper has lost records of the last so many ticks.
@@ -108,6 +111,9 @@ pub struct Sources {
     nameless: Nameless,
     /// The oldest is first.
     holes: VecDeque<Hole>,
+    /// Those that are in no rule's window. An edit may bring them into one.
+    #[serde(default)]
+    old_holes: VecDeque<Hole>,
     /// The first tick that any input covers.
     first_input: Option<Tick>,
     /// The same for each metric that some source reads.
@@ -206,7 +212,7 @@ impl Sources {
     }
 
     fn apply(&mut self, Pending { tick, source: id, goes_on, delivery }: Pending) {
-        let Delivery { claim, lines, has_batch, age_ticks, lost_ticks } = delivery;
+        let Delivery { claim, lines, has_batch, is_dropped, age_ticks, lost_ticks } = delivery;
         let is_nameless = claim.is_none();
         self.saving.has_heard = true;
         let (weights, first) = match &claim {
@@ -214,6 +220,11 @@ impl Sources {
                 let Some(name) = self.apply_claim(id, claim, goes_on, lines.is_some() || !has_batch) else {
                     return;
                 };
+                if let Some(after) = claim.from.filter(|_| is_dropped) {
+                    let (after, through) = (after.min(claim.to() - 1), claim.to());
+                    self.keep_old(Hole { source: id, after, through, is_loss: false, shares: Shares::new() });
+                    self.note_news();
+                }
                 let weights = &mut self.by_name.get_mut(&name).expect("it is listed").weights;
                 // A shipper that sends its records with no name, and only its heartbeats with one, has no weights.
                 if has_batch || claim.from.is_some() {
@@ -288,6 +299,21 @@ impl Sources {
         self.by_name.values_mut().for_each(|it| it.has_lost_peers |= !it.shares.is_empty());
     }
 
+    /// Keeps a hole that no rule reaches. It is weighed afresh if one comes to.
+    fn keep_old(&mut self, hole: Hole) {
+        let last = self.old_holes.iter_mut().rfind(|it| it.source == hole.source);
+        match last.filter(|it| (it.after..=it.through + SLACK_TICKS).contains(&hole.after)) {
+            Some(last) => last.through = last.through.max(hole.through),
+            None => self.old_holes.push_back(Hole { shares: Shares::new(), ..hole }),
+        }
+        self.old_holes.drain(..self.old_holes.len().saturating_sub(MAX_OLD_HOLES));
+    }
+
+    fn recall_old_holes(&mut self) {
+        self.old_holes.append(&mut self.holes);
+        self.holes = std::mem::take(&mut self.old_holes);
+    }
+
     fn note_loss(&mut self, source: u64, after: Tick, through: Tick) {
         let is_same = |it: &&mut Hole| it.source == source && it.is_loss && it.through >= after;
         if let Some(known) = self.holes.iter_mut().rfind(is_same) {
@@ -322,7 +348,7 @@ impl Sources {
         self.last_id
     }
 
-    /// Forgets what only earlier rules needed.
+    /// Forgets what only earlier rules needed, and recalls what those did not reach.
     fn follow(&mut self, rules: &RuleSet) {
         if self.rules_digest.replace(rules.digest()) == Some(rules.digest()) {
             return;
@@ -335,13 +361,15 @@ impl Sources {
                 || old.range(window..).next().or(old.last_key_value()).map(|(_, it)| it.following(window));
             let known =
                 || old.get(&window).cloned().or_else(nearest).unwrap_or_else(|| TurnedAway::new(window));
-            self.turned_away.entry(window).or_insert_with(known);
+            self.turned_away.entry(window).or_insert_with(known).recall_old_spells();
         }
+        self.recall_old_holes();
     }
 
     /// Moves every tick that was noted by a guess of the time.
     pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
         self.take_in(Tick(u64::MAX));
+        self.recall_old_holes();
         self.by_name.values_mut().for_each(|source| source.move_ticks(&moved));
         self.turned_away.iter_mut().for_each(|(window, it)| it.move_ticks(*window, &moved));
         let holes = self.holes.iter_mut().flat_map(|it| [&mut it.after, &mut it.through]);

@@ -167,7 +167,8 @@ impl Sources {
         let kept = self.by_name.get_mut(kept)?;
         let from = dropped.origin.and_then(|it| it.from).unwrap_or(kept.covered);
         super::cover(&mut self.holes, kept, from, dropped.covered);
-        self.holes.iter_mut().filter(|hole| hole.source == dropped.id).for_each(|hole| hole.source = kept.id);
+        let holes = self.holes.iter_mut().chain(&mut self.old_holes);
+        holes.filter(|hole| hole.source == dropped.id).for_each(|hole| hole.source = kept.id);
         self.pending.iter_mut().filter(|it| it.source == dropped.id).for_each(|it| it.source = kept.id);
         self.note_news();
         Some(dropped)

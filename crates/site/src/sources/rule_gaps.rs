@@ -1,12 +1,12 @@
 //! What the sources mean for each rule, at a tick that is sealed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use safezone_protocol::source_lists::{self, SourceState};
 use safezone_protocol::{Caveat, Gap, SealedTick, SourcesSummary, TICK_MS, Tick, may_fire_on_silence};
 use safezone_rules::{Rule, RuleSet};
 
-use super::holes::{self, Stretch, exceeds};
+use super::holes::{self, Hole, Stretch, exceeds};
 use super::shares::{Feeder, Scale, Standing};
 use super::source::{GRACE_TICKS, Source};
 use super::{BATCHES_IN_A_WINDOW, MAX_AHEAD_TICKS, NAMELESS, Sources};
@@ -65,7 +65,12 @@ impl Sources {
         if let Some(until) = waited_until.filter(|until| tick > *until) {
             self.end_downtime(until);
         }
-        self.holes.retain(|hole| tick.since(hole.through) < reach_ticks.max(lease_ticks));
+        let is_old = |hole: &Hole| tick.since(hole.through) >= reach_ticks.max(lease_ticks);
+        if self.holes.iter().any(is_old) {
+            let old: VecDeque<_>;
+            (old, self.holes) = std::mem::take(&mut self.holes).into_iter().partition(is_old);
+            old.into_iter().for_each(|hole| self.keep_old(hole));
+        }
         // The site's time may have been set back.
         for source in self.by_name.values_mut().filter(|it| it.heard.max(it.covered) > tick + MAX_AHEAD_TICKS)
         {

@@ -15,8 +15,8 @@ use super::tally::Tally;
 use super::weights::Lines;
 
 const SECOND: u64 = 1_000 / TICK_MS;
-/// Malformed lines must also outnumber the source's last good batch, taken as at least and at most so many records. Otherwise
-/// they are strays at a quiet time, or between batches that come seldom.
+/// No more lines than the first of these raise a doubt. Malformed ones must also outnumber the source's last good batch, taken
+/// as the second at most. Otherwise they are strays at a quiet time, or between batches that come seldom.
 const STRAYS: [u64; 2] = [30, 1_000];
 /// Older spells are forgotten.
 const MAX_SPELLS: usize = 256;
@@ -31,6 +31,9 @@ pub(super) struct TurnedAway {
     judged: Tick,
     /// The oldest is first.
     pub spells: VecDeque<Spell>,
+    /// Those that are in no rule's window. An edit may bring them into one.
+    #[serde(default)]
+    old_spells: VecDeque<Spell>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,6 +43,9 @@ struct Lately {
     last_good_batch: u64,
     /// The malformed lines since that batch.
     rejected_since: u64,
+    /// The late ones.
+    #[serde(default)]
+    late_since: u64,
 }
 
 /// A stretch in which most of a source's lines were turned away.
@@ -55,6 +61,9 @@ pub(super) struct Spell {
     pub shares: Shares,
     /// The last tick at which they were most of the source's last 10 s.
     outnumbered: Option<Tick>,
+    /// The good records that the other sources have brought since its last line.
+    #[serde(default)]
+    others_since: u64,
     is_growing: bool,
     /// Whether the source's last batch was a good one.
     has_paused: bool,
@@ -67,27 +76,42 @@ impl Lately {
         ticks.fold([0; 3], |sum, (_, more)| std::array::from_fn(|nth| sum[nth].saturating_add(more[nth])))
     }
 
-    /// Whether the lines that were turned away, times `factor`, are more than the others. Silence is no recovery from
-    /// malformed lines, since a shipper may send only now and then.
-    fn are_outnumbered(&self, tick: Tick, factor: f64) -> bool {
+    /// Whether the lines that were turned away, times `factor`, are more than the source's others and `more_good`. Silence is
+    /// no recovery from malformed lines, since a shipper may send only now and then.
+    fn are_outnumbered(&self, tick: Tick, factor: f64, more_good: u64) -> bool {
         let ([good, rejected, late], [good_now, _, late_now]) =
             (self.sum(Tick(0)), self.sum(tick - LATE_SPAN_TICKS));
         let is_more = |bad: u64, good: u64| bad as f64 * factor > good as f64;
         let are_strays =
             !is_more(rejected.max(self.rejected_since), self.last_good_batch.clamp(STRAYS[0], STRAYS[1]));
-        is_more(late_now, good_now) || (is_more(rejected.saturating_add(late), good) && !are_strays)
+        let bad = rejected.saturating_add(late);
+        let are_few = !is_more(bad.max(self.rejected_since.saturating_add(self.late_since)), STRAYS[0]);
+        let is_late = is_more(late_now, good_now) && !are_few;
+        is_late || (is_more(bad, good.saturating_add(more_good)) && !are_strays)
     }
 }
 
 impl TurnedAway {
     pub fn new(window_ticks: u64) -> Self {
         let tallies = std::array::from_fn(|_| Tally::new(window_ticks));
-        Self { tallies, lately: BTreeMap::new(), judged: Tick(0), spells: VecDeque::new() }
+        Self {
+            tallies,
+            lately: BTreeMap::new(),
+            judged: Tick(0),
+            spells: VecDeque::new(),
+            old_spells: VecDeque::new(),
+        }
     }
 
     /// That of a new window, which goes on from another's spells.
     pub fn following(&self, window_ticks: u64) -> Self {
         Self { tallies: Self::new(window_ticks).tallies, ..self.clone() }
+    }
+
+    /// The rules have changed, and may reach further back.
+    pub fn recall_old_spells(&mut self) {
+        self.old_spells.append(&mut self.spells);
+        self.spells = std::mem::take(&mut self.old_spells);
     }
 
     /// Notes a request of a source that usually has so many records in a tick. `is_too_old` if its batch is outside this window.
@@ -111,14 +135,18 @@ impl TurnedAway {
         let [good, rejected, late] = counts;
         let is_bad = rejected.saturating_add(late) > good;
         lately.rejected_since = lately.rejected_since.saturating_add(rejected);
+        lately.late_since = lately.late_since.saturating_add(late);
         if good > 0 && !is_bad {
-            (lately.last_good_batch, lately.rejected_since) = (good, 0);
+            (lately.last_good_batch, lately.rejected_since, lately.late_since) = (good, 0, 0);
+        }
+        for spell in self.spells.iter_mut().filter(|it| it.source != source && !it.has_ended) {
+            spell.others_since = spell.others_since.saturating_add(good);
         }
         let place = self.spells.iter().rposition(|it| it.source == source && !it.has_ended);
         match (place, is_bad) {
             (Some(place), true) => {
                 let spell = &mut self.spells[place];
-                spell.has_paused = false;
+                (spell.has_paused, spell.others_since) = (false, 0);
                 (spell.through, spell.rejected, spell.late) =
                     (tick, spell.rejected.saturating_add(rejected), spell.late.saturating_add(late));
             }
@@ -158,15 +186,27 @@ impl TurnedAway {
         is_listed: impl Fn(u64) -> bool,
     ) -> bool {
         self.lately.retain(|source, _| is_listed(*source));
-        self.spells.retain(|spell| tick.since(spell.through) < reach_ticks.max(LATE_SPAN_TICKS));
+        let is_old = |spell: &Spell| tick.since(spell.through) >= reach_ticks.max(LATE_SPAN_TICKS);
+        let old = self.spells.iter().filter(|it| is_old(it)).cloned();
+        self.old_spells.extend(old.map(|it| Spell {
+            is_growing: false,
+            has_ended: true,
+            shares: Shares::new(),
+            ..it
+        }));
+        self.old_spells.drain(..self.old_spells.len().saturating_sub(MAX_SPELLS));
+        self.spells.retain(|spell| !is_old(spell));
         let mut has_changed = false;
         for spell in self.spells.iter_mut().filter(|it| !it.has_ended) {
             let lately = self.lately.get(&spell.source);
-            let are_outnumbered = |factor| lately.is_some_and(|it| it.are_outnumbered(tick, factor));
-            spell.outnumbered = are_outnumbered(1.0).then_some(tick).or(spell.outnumbered);
+            let are_outnumbered =
+                |factor, more| lately.is_some_and(|it| it.are_outnumbered(tick, factor, more));
+            // A source that has sent no such line since may never speak again, so the others' records then count against them.
+            let others = if spell.through > self.judged { 0 } else { spell.others_since };
+            spell.outnumbered = are_outnumbered(1.0, others).then_some(tick).or(spell.outnumbered);
             // A share that hovers about one half would otherwise change every rule's status at every beat.
             let is_growing =
-                spell.outnumbered.is_some_and(|it| tick.since(it) < lease_ticks) && are_outnumbered(1.5);
+                spell.outnumbered.is_some_and(|it| tick.since(it) < lease_ticks) && are_outnumbered(1.5, 0);
             let was_growing = std::mem::replace(&mut spell.is_growing, is_growing);
             spell.has_ended = was_growing && !is_growing;
             let lasts =
@@ -211,6 +251,7 @@ impl TurnedAway {
 
     pub fn move_ticks(&mut self, window_ticks: u64, moved: impl Fn(Tick) -> Tick) {
         *self = self.following(window_ticks);
+        self.recall_old_spells();
         let lately = self.lately.values_mut().flat_map(|it| &mut it.ticks).map(|(tick, _)| tick);
         let spells = self
             .spells
@@ -232,6 +273,7 @@ impl Spell {
             usual,
             shares,
             outnumbered,
+            others_since: 0,
             is_growing,
             has_paused,
             has_ended,

@@ -62,7 +62,7 @@ impl Writer {
 
     /// A batch repeats one that was stamped so. It adds no records, but the site may not know yet which interval they cover.
     pub(super) fn deliver_again(&self, tick: Tick, batch: &mut Submission) {
-        batch.delivery.lines = None;
+        (batch.delivery.lines, batch.delivery.is_dropped) = (None, false);
         self.deliver(tick, batch);
     }
 }

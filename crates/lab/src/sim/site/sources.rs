@@ -19,6 +19,8 @@ use crate::sim::world::Outside;
 const SOURCES: usize = 10;
 /// One that speaks every 2 s lags once it is 4 s behind. The checker goes by a second less and a second more.
 const LAGS_AFTER_TICKS: Range<u64> = 30..50;
+/// So many late records of one source raise no doubt.
+const STRAYS: usize = 30;
 /// A site that has stood still for longer than this has been paused.
 const PAUSE_MS: u64 = 2_000;
 
@@ -191,11 +193,18 @@ impl Log {
         })
     }
 
-    /// Whether most records of the 10 s up to a tick were late. The site works that out by other code.
+    /// Whether most records of the 10 s up to a tick were late, and more than some source's strays. The site works that out by
+    /// other code.
     fn is_mostly_late(&self, tick: Tick) -> bool {
         let recent = self.entries.iter().rev().skip_while(|entry| entry.tick > tick);
         let recent = recent.take_while(|entry| entry.tick + LATE_SPAN_TICKS > tick);
-        recent.map(|entry| i64::from(entry.late) - entry.batch.records as i64).sum::<i64>() > 0
+        let mut counts = [[0; 2]; SOURCES];
+        for entry in recent {
+            let [late, good] = &mut counts[entry.claim.as_ref().map_or(0, |it| source_of(it.1))];
+            (*late, *good) = (*late + entry.late as usize, *good + entry.batch.records);
+        }
+        counts.iter().any(|&[late, good]| late > good.max(STRAYS))
+            && counts.iter().map(|it| it[0]).sum::<usize>() > counts.iter().map(|it| it[1]).sum()
     }
 }
 

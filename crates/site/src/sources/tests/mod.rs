@@ -626,3 +626,36 @@ fn the_largest_numbers_are_taken_like_any_others() {
     }
     assert_eq!(rig.names(), ["a"]);
 }
+
+#[test]
+fn a_longer_window_lacks_what_was_dropped_skipped_or_malformed_before_the_edit_also_after_a_restart() {
+    for fault in ["dropped", "skipped", "malformed"] {
+        let mut rig = Rig::new(&COUNT.replace("1m", "10s"));
+        rig.serve(40, 0..1);
+        rig.run(30, |rig| {
+            if fault == "malformed" {
+                rig.request(
+                    "source=web-0&every_ms=1000&from_age_ms=1000",
+                    Some(rig.lines(0).with_flaws(10, 0)),
+                );
+            }
+        });
+        for age in (12..=30).rev().filter(|_| fault == "dropped") {
+            let query = format!("source=web-0&every_ms=1000&from_age_ms={}000&to_age_ms={age}000", age + 1);
+            let claim = rig.sources.read(Notice::parse(&query).unwrap().unwrap(), rig.now(), u64::MAX, true);
+            rig.sources
+                .hear(rig.tick, Delivery { claim, has_batch: true, is_dropped: true, ..Delivery::default() });
+        }
+        if fault == "dropped" {
+            rig.request("source=web-0&every_ms=1000&from_age_ms=12000", Some(rig.lines(120)));
+        }
+        rig.serve(30, 0..1);
+        rig.restart(0);
+        rig.serve(1, 0..1);
+        assert!(rig.gaps[0].is_empty(), "{fault}: {:?}", rig.gaps);
+        rig.rules = RuleSet::parse(&COUNT.replace("1m", "2m")).unwrap();
+        rig.serve(1, 0..1);
+        assert!(rig.is_safe());
+        assert_near(rig.lacks(), if fault == "dropped" { 19.0 } else { 30.0 });
+    }
+}

@@ -172,3 +172,48 @@ fn a_nameless_batch_is_late_only_for_the_rules_whose_window_it_has_left() {
     });
     assert_eq!([0, 1].map(|rule| rig.gaps[rule].forbid_safe()), [true, false]);
 }
+
+#[test]
+fn up_to_30_late_or_malformed_lines_of_a_quiet_source_raise_no_doubt() {
+    for ([rejected, late], is_safe) in
+        [([0, 1], true), ([0, 30], true), ([15, 15], true), ([0, 31], false), ([16, 15], false)]
+    {
+        let mut rig = Rig::new(COUNT);
+        rig.run(20, |rig| [("busy", 200), ("quiet", 0)].into_iter().for_each(|(name, n)| rig.send(name, n)));
+        rig.request(
+            "source=quiet&every_ms=1000&from_age_ms=1000",
+            Some(rig.lines(0).with_flaws(rejected, late)),
+        );
+        rig.run(1, |rig| rig.send("busy", 200));
+        assert_eq!(rig.is_safe(), is_safe, "{rejected} and {late}");
+    }
+}
+
+#[test]
+fn a_quiet_source_whose_every_line_is_late_is_doubted_in_the_end() {
+    let mut rig = Rig::new(COUNT);
+    for (seconds, is_safe) in [(30, true), (1, false)] {
+        rig.run(seconds, |rig| {
+            rig.send("busy", 200);
+            rig.request("source=quiet&every_ms=1000&from_age_ms=1000", Some(rig.lines(0).with_flaws(0, 1)));
+        });
+        assert_eq!(rig.is_safe(), is_safe);
+    }
+}
+
+#[test]
+fn the_doubt_of_a_refused_body_ends_a_lease_after_good_records_outnumber_it_unless_more_are_refused() {
+    for (every_seconds, is_safe) in [(1_000, true), (8, false)] {
+        let mut rig = Rig::new(&COUNT.replace("1m", "10m"));
+        rig.run(20, |rig| rig.send("tail", 1_000));
+        for second in 0..40 {
+            rig.run(1, |rig| {
+                if second % every_seconds == 0 {
+                    rig.request("", Some(Lines::default().with_flaws(100, 0)));
+                }
+                rig.send("tail", 1_000);
+            });
+            assert_eq!(rig.is_safe(), is_safe && second >= 10, "at {second} s");
+        }
+    }
+}
