@@ -52,7 +52,7 @@ impl Chain {
         }
         let lines = file.read_lines(cursor.seen_bytes())?;
         let last_ms = time_at_end(&lines, &self.format).filter(|ms| is_before(Some(*ms), Some(born_ms)));
-        if last_ms.is_some() && others.clone().any(|it| it.place.is_finished(file, &head)) {
+        if last_ms.is_some() && others.clone().any(|it| it.place.has_finished_original_of(file, &head)) {
             *cursor = Cursor::at_end(file)?;
             return Ok(None);
         }

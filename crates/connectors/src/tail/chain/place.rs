@@ -75,6 +75,12 @@ impl Place {
             || source.identity.fingerprint().is_some_and(|it| self.finished.contains(&it))
     }
 
+    /// Whether a file begins as another does that is done with.
+    pub(super) fn has_finished_original_of(&self, source: &Source, head: &[u8]) -> bool {
+        self.is_finished(source, head)
+            && source.identity.fingerprint().is_none_or(|it| !self.finished.contains(&it))
+    }
+
     /// A saved state may also know a file by its first line.
     pub(super) fn is_finished(&self, source: &Source, head: &[u8]) -> bool {
         [Some(Fingerprint::of(head)), source.identity.fingerprint(), Fingerprint::of_first_line(head)]

@@ -98,7 +98,7 @@ impl Chain {
         let is_named =
             is_named_after(path, &self.log) || self.rotated.patterns.iter().any(|it| it.matches_path(path));
         self.follows(file.identity)
-            || path == self.log
+            || path == self.log && !self.is_empty()
             || (is_named || !is_a_log) && file.head().is_ok_and(is_known)
     }
 }

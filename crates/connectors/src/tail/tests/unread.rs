@@ -203,7 +203,7 @@ fn a_log_that_is_lengthened_ahead_of_its_lines_is_read_as_they_come() {
                 // In the end it lets go of the room that it has not used.
                 server.set_len(if turn == 6 { end } else { end + ahead_bytes }).unwrap();
             }
-            if !is_running {
+            if !is_running && turn > 0 {
                 follower = bench.start();
             }
             bench.assert_counts(&mut follower, 0..50 * (turn + 1));

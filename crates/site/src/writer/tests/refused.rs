@@ -61,10 +61,10 @@ impl Site {
 
     /// Takes one record, beside five that are late.
     fn take_mostly_late(&mut self) {
-        let (batch, _outcome) = self.submission(None, WITH_X);
-        let flaws = FlawCounts { late: 5, ..FlawCounts::default() };
+        let (batch, _outcome) = self.submission(None, &WITH_X.repeat(2));
+        let flaws = FlawCounts { late: 10, ..FlawCounts::default() };
         let delivery =
-            Delivery { lines: batch.delivery.lines.map(|it| it.with_flaws(0, 5)), ..batch.delivery };
+            Delivery { lines: batch.delivery.lines.map(|it| it.with_flaws(0, 10)), ..batch.delivery };
         self.writer.commit_all(vec![Submission { flaws, delivery, ..batch }]);
     }
 }
@@ -233,7 +233,7 @@ fn late_records_are_a_gap_from_the_first_and_keep_a_rule_from_safe_once_they_are
         let config = &ERRORS.replace("1m", window);
         let mut site = Site::new(config);
         for _ in 0..100 {
-            site.take(&WITH_X.repeat(5));
+            site.take(&WITH_X.repeat(10));
             site.gaps();
             site.pass(900);
         }
