@@ -51,13 +51,13 @@ async fn a_rule_is_not_safe_while_a_site_turns_its_records_away_as_late_and_stil
     let fleet = start("").await?;
     until_status(&fleet, RULE, "SAFE").await?;
     assert!(passes_check(&fleet)?);
-    let late = format!("{}\n", json!({"at": clock::unix_ms() - 60_000, "x": 1})).repeat(20);
+    let late = format!("{}\n", json!({"at": clock::unix_ms() - 60_000, "x": 1})).repeat(40);
     fleet.send(1, &late).await?;
     assert!(until_reason(&fleet, RULE, "late_records").await?.contains("site-1"));
     assert!(!passes_check(&fleet)?);
     until_ticket(&fleet, "firing SafezoneSiteFaulty site-1").await?;
 
-    fleet.send(1, &"{\"x\": 0}\n".repeat(100)).await?;
+    fleet.send(1, &"{\"x\": 0}\n".repeat(200)).await?;
     until_status(&fleet, RULE, "SAFE").await?;
     fleet.send(1, &late.repeat(10)).await?;
     until_reason(&fleet, RULE, "late_records").await?;
@@ -172,7 +172,7 @@ async fn a_key_that_has_recovered_is_uncertain_once_its_region_is_blind() -> Res
     send("back", -50).await?;
     until_status(&fleet, &group("back", 0), "SAFE").await?;
 
-    fleet.send(0, &format!("{}\n", json!({"at": clock::unix_ms() - 60_000})).repeat(20)).await?;
+    fleet.send(0, &format!("{}\n", json!({"at": clock::unix_ms() - 60_000})).repeat(40)).await?;
     until_reason(&fleet, &group("back", 0), "late_records").await?;
     until_status(&fleet, &group("down", 0), "FIRING").await?;
     until_status(&fleet, &group("back", 1), "SAFE").await?;
