@@ -112,6 +112,7 @@ impl Leader {
             && self.passes_check(&self.rules.set.clone(), &fleet)
         {
             (self.edits.fleet_sent_ms, next_fleet) = (now.steady_ms, fleet.clone());
+            self.carry_sets_over(&fleet);
             self.publisher.set_fleet(fleet);
         }
         if let Some(set) = self.due_switch(now) {

@@ -27,6 +27,7 @@ impl Leader {
         let Some(accepted) = self.sites.handle_report(arrived, site, arrival, &report) else {
             return self.keep_early_streams(site, report);
         };
+        self.forget_set_of_lone_site(now, site);
         let is_detour = self.sites.via(site).is_some_and(|via| Some(via) != old_via);
         let is_urgent_detour = is_detour && self.has_urgent_bytes_with(now, site);
         if self.witnesses.handle_named(site, report.witnessed) {

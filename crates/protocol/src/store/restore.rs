@@ -81,7 +81,7 @@ impl Stored {
         if recall.is_fork {
             lineage.begin(Generation { fleet, began, origin: Origin::Fork, review: Review::Done });
             lineage.confirm(lineage.generation.start(), []);
-            self.marks = Arc::default();
+            (self.marks, lineage.pairs) = Default::default();
         } else if begins {
             let review = Review::Pending([].into());
             lineage.begin(Generation { fleet, began, origin: Origin::Restore, review });

@@ -1,7 +1,7 @@
 //! A restore begins a generation, in which every alert is judged afresh.
 
 use safezone_protocol::store::{Maintenance, Stored};
-use safezone_protocol::{AlertId, Epoch, FleetId, Group, Witnessed};
+use safezone_protocol::{AlertId, Epoch, FleetId, Group, Recall, SiteId, Witnessed};
 
 use crate::groups::{ERRORS, FAILING, HEALTHY};
 use crate::stage::{CALM, SKEWED, Stage, config};
@@ -231,4 +231,15 @@ fn sites_that_come_from_another_fleet_do_not_give_this_one_their_id() {
         (after.generation().is_restore(), after.generation().fleet),
         (true, before.generation().fleet)
     );
+}
+
+#[test]
+fn a_fork_knows_no_disk_of_the_originals_pairs() {
+    use safezone_protocol::pair::{Disk, InSyncSet, MemberId};
+
+    let mut stored = Stage::settled(1).back_up();
+    let set = InSyncSet::first(Disk { member: MemberId::A, id: 7 });
+    std::sync::Arc::make_mut(&mut stored.lineage).pairs = std::sync::Arc::new([(SiteId(0), set)].into());
+    stored.prepare_claim(stored.term, &Recall { unused_id: FleetId(9), is_fork: true, ..Recall::default() });
+    assert!(stored.lineage.pairs.is_empty());
 }
