@@ -64,6 +64,7 @@ Older entries use the names that the code had then:
 | [lines](one-reading-of-a-line.md), [times](times-of-real-logs.md), [envelopes](values-and-envelopes.md), [absent fields](absent-fields.md) | Real logs are read rightly, or refused |
 | [fast parsers](parsers-near-the-limit.md), [a site beside its last release](site-beside-1a9b12ab.md) | What each way in costs |
 | [pairs](pairs.md) | A site of two machines, and the holes that its design had |
+| [pairs-and-bad-disks](pairs-and-bad-disks.md) | What a pair does about files that are deleted, damaged or old, and how lost batches count again |
 | [quick-restart](quick-restart.md) | Where the restart of a site with a million keys goes, and how it was halved |
 | [parsing](parsing.md), [accumulation](accumulation.md) | From bytes to exact sums |
 | [log](site-log.md), [window](site-window.md), [clock](site-clock.md) | What survives a crash, a change of rules, and a step in time |

@@ -322,9 +322,8 @@ Each test of `pairs::` then passed ten runs of ten, all at once on three cores b
 
 ## What is left
 
-A disk that hangs for good has never been tried on real processes.
+[A later page](pairs-and-bad-disks.md) has what was done about damaged files, lost ends and disks that hang.
 
-- A member that is alone in its set, and starts on a damaged log while its partner is down, reports the loss. The partner's good copy does not undo that later.
 - One simulated pair [was never in sync again](query-faults.md), on an earlier build. That seed passes under 25 timings now, and its cause is not known.
 - A member must reach the leader itself. No replica relays what it asks.
 - After a restore, a member that dies before the new store has heard from both stops the pair until it is back.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::PackedKeys;
 use crate::log::{Place, RECORD_TICKS};
+use crate::watchdog::{Piecewise, watched};
 use crate::window::{Format2Window, Format3Window, SavedTotals, SavedWindow, Window};
 use crate::{files, threads};
 
@@ -69,7 +70,10 @@ pub fn is_intact(path: &Path) -> io::Result<bool> {
     /// The CRC-32 of any bytes that end with that of the others.
     const RESIDUE: u32 = 0x2144_df1c;
     let mut read = Checksummed { out: io::sink(), crc: crc32fast::Hasher::new(), error: None };
-    match io::copy(&mut BufReader::with_capacity(1 << 16, File::open(path)?), &mut read) {
+    match io::copy(
+        &mut BufReader::with_capacity(1 << 16, Piecewise(watched(|| File::open(path))?)),
+        &mut read,
+    ) {
         Err(error) if files::is_unreadable(&error) => Ok(false),
         outcome => outcome.map(|_| read.crc.finalize() == RESIDUE),
     }
@@ -80,20 +84,20 @@ impl Checkpoint {
     pub fn write(self, data: &Path) -> io::Result<u64> {
         let (path, draft) = (data.join(FILE), data.join(FILE).with_added_extension("new"));
         let write = || {
-            let file = File::create(&draft)?;
+            let file = watched(|| File::create(&draft))?;
             self.encode(SyncedAsItGrows { file: &file, unsynced_bytes: 0 })?;
-            file.sync_all()?;
-            fs::rename(&draft, &path)?;
+            watched(|| file.sync_all())?;
+            files::change(&path, || fs::rename(&draft, &path))?;
             files::sync_parent(&path)?;
             Ok(file.metadata()?.len())
         };
         // The disk may be full, and the log needs the room more.
-        write().inspect_err(|_| _ = fs::remove_file(&draft))
+        write().inspect_err(|_| _ = files::remove_if_present(&draft))
     }
 
     /// The checkpoint in a data directory and its size, if there is one. `known` rules are not compiled again.
     pub fn read(data: &Path, known: &Arc<RuleSet>) -> anyhow::Result<Option<(Self, u64)>> {
-        let bytes = match File::open(data.join(FILE)) {
+        let bytes = match watched(|| File::open(data.join(FILE))) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => read_side_by_side(&file?)?,
         };
@@ -167,7 +171,7 @@ fn read_side_by_side(file: &File) -> io::Result<Vec<u8>> {
         threads::for_bytes(length),
         bytes.chunks_mut(PIECE_BYTES).enumerate(),
         |(nth, piece)| {
-            if let Err(error) = file.read_exact_at(piece, (nth * PIECE_BYTES) as u64) {
+            if let Err(error) = watched(|| file.read_exact_at(piece, (nth * PIECE_BYTES) as u64)) {
                 let _ = failure.set(error);
             }
         },
@@ -201,10 +205,11 @@ struct SyncedAsItGrows<'a> {
 impl Write for SyncedAsItGrows<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.unsynced_bytes >= SYNC_BYTES {
-            self.file.sync_data()?;
+            watched(|| self.file.sync_data())?;
             self.unsynced_bytes = 0;
         }
-        self.file.write(bytes).inspect(|written| self.unsynced_bytes += written)
+        watched(|| self.file.write(&bytes[..bytes.len().min(SYNC_BYTES)]))
+            .inspect(|written| self.unsynced_bytes += written)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -17,7 +17,11 @@ const MAX_HASHES: usize = 1024;
 
 /// Remembers that these rules have been run.
 pub fn note(data: &Path, rules: &RuleSet) -> io::Result<()> {
-    let hash = digest(&SHA256, rules.source().as_bytes());
+    note_source(data, rules.source())
+}
+
+pub fn note_source(data: &Path, source: &str) -> io::Result<()> {
+    let hash = digest(&SHA256, source.as_bytes());
     let mut hashes = read(data)?;
     if hashes.ends_with(hash.as_ref()) {
         return Ok(());

@@ -18,6 +18,7 @@ mod clock;
 mod daemon;
 mod engine;
 mod excess;
+mod files;
 mod http;
 mod inbox;
 mod intake;
@@ -45,12 +46,11 @@ mod state;
 mod threads;
 mod uplink;
 mod varint;
+mod watchdog;
 pub mod window;
 mod writer;
 
 use std::sync::{Mutex, MutexGuard};
-
-use safezone_net::files;
 
 // `--cfg fuzzing` is off by default, since it makes the site's private formats public. It lets the fuzzers reach the
 // log and the checkpoint, in which they have found no failure; no other gain was measured. Turn it on only to build

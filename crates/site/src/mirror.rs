@@ -6,9 +6,10 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, LockResult, Mutex, MutexGuard, WaitTimeoutResult};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use safezone_protocol::{Epoch, Tick};
+use safezone_rules::RuleSet;
 
 use crate::lock;
 use crate::log::Place;
@@ -22,6 +23,7 @@ pub struct Mirror {
     /// Wakes those who wait for the partner.
     copied: Condvar,
     is_unheard: AtomicBool,
+    is_failing: AtomicBool,
 }
 
 #[derive(Debug, Default)]
@@ -40,7 +42,6 @@ struct Inner {
     /// Whether a feed is bringing it level, or keeping it so.
     is_held: bool,
     has_ended: bool,
-    writing_since: Option<Instant>,
 }
 
 /// The disk, as far as the writer has come.
@@ -54,15 +55,10 @@ pub struct Shown {
     /// The segment that has the last group, and its length.
     pub tail: Option<(Place, u64)>,
     pub position: u64,
-}
-
-/// Stands for a write to this member's own disk.
-pub struct Writing<'a>(&'a Mirror);
-
-impl Drop for Writing<'_> {
-    fn drop(&mut self) {
-        lock(&self.0.inner).writing_since = None;
-    }
+    /// The last rules that a leader has sent this engine.
+    pub rules: Option<Arc<RuleSet>>,
+    /// Whether a full disk has taken batches that still count and that no checkpoint has. The partner must keep those.
+    pub lacks_batches: bool,
 }
 
 impl Inner {
@@ -75,6 +71,23 @@ impl Inner {
 impl Mirror {
     pub fn show_state(&self, state: &State) {
         self.show(|shown| shown.state = Arc::new(state.clone()));
+    }
+
+    /// Gives the version that the partner [must have](Self::has_copied) before the leader is told that the site runs these rules.
+    pub fn show_rules(&self, rules: Arc<RuleSet>) -> u64 {
+        self.show(|shown| shown.rules = Some(rules));
+        lock(&self.inner).shown.version
+    }
+
+    /// See [`Shown::lacks_batches`].
+    pub fn show_lack(&self, lacks_batches: bool) {
+        lock(&self.inner).shown.lacks_batches = lacks_batches;
+    }
+
+    /// Whether every member of the set has the log, the state and the rules of a version.
+    pub fn has_copied(&self, version: u64) -> bool {
+        let inner = lock(&self.inner);
+        !inner.needs_partner() || inner.durable >= version
     }
 
     /// A group has been written, and may not be durable yet.
@@ -121,9 +134,9 @@ impl Mirror {
         lock(&self.inner).has_ended
     }
 
-    pub fn time_write(&self) -> Writing<'_> {
-        lock(&self.inner).writing_since = Some(Instant::now());
-        Writing(self)
+    /// Whether the last save of the state has failed. No tick is sealed for long without one.
+    pub fn set_failing(&self, is_failing: bool) {
+        self.is_failing.store(is_failing, Relaxed);
     }
 
     /// See [`safezone_protocol::site::Site::is_unheard`].
@@ -137,8 +150,8 @@ impl Mirror {
     pub fn new(tenure: Epoch, is_awaited: bool, position: u64) -> Self {
         let inner =
             Inner { tenure, is_awaited, shown: Shown { position, ..Shown::default() }, ..Inner::default() };
-        let (shown, copied, is_unheard) = Default::default();
-        Self { inner: Mutex::new(inner), shown, copied, is_unheard }
+        let (shown, copied, is_unheard, is_failing) = Default::default();
+        Self { inner: Mutex::new(inner), shown, copied, is_unheard, is_failing }
     }
 
     /// A lone site has become a member, or the reverse.
@@ -193,9 +206,8 @@ impl Mirror {
         lock(&self.inner).shown.position
     }
 
-    /// For how long the writer has been waiting for this member's own disk.
-    pub fn write_time(&self) -> Duration {
-        lock(&self.inner).writing_since.map(|since| since.elapsed()).unwrap_or_default()
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Relaxed)
     }
 
     pub fn is_unheard(&self) -> bool {

@@ -47,9 +47,11 @@ impl Shippers {
     pub fn load(data: &Path, state: &State) -> Self {
         let saved = frame::read_file::<Saved>(&data.join(FILE));
         let mut shippers = Self::default();
-        if let Some(Saved { log, position, forgotten, batches }) = saved.filter(|it| it.log == state.log) {
+        if let Some(Saved { position, forgotten, batches, .. }) =
+            saved.filter(|it| state.is_akin_to(&[it.log]))
+        {
             batches.iter().for_each(|(key, receipt, digest)| shippers.note(key, receipt, digest));
-            (shippers.forgotten, shippers.saved) = (forgotten, Some((log, position)));
+            (shippers.forgotten, shippers.saved) = (forgotten, Some((state.log, position)));
         }
         let unsaved = state.removed.filter(|removed| !shippers.is_saved_through(state.log, removed.position));
         shippers.forgotten = shippers.forgotten.max(unsaved.map(|removed| removed.tick));

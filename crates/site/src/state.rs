@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use safezone_protocol::message::{LaterStarts, Predecessor, Start};
@@ -18,11 +18,14 @@ use crate::log::{Place, frame};
 use crate::mirror::Mirror;
 use crate::rejections::Remembered;
 use crate::sequencer::Horizon;
+use crate::watchdog::watch;
 
 /// One page, so that a torn write of one slot cannot touch the other.
 const SLOT_BYTES: usize = 4096;
 /// A checkpoint follows an edit within seconds, so few are needed.
 const MAX_EDITS: usize = 64;
+/// A checkpoint follows a new id within seconds too.
+const MAX_FORMER_LOGS: usize = 4;
 
 #[cfg(test)]
 thread_local! {
@@ -33,6 +36,9 @@ thread_local! {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     pub log: LogId,
+    /// The ids that this log had before, oldest first. What was saved beside it under one of those still holds.
+    #[serde(default)]
+    pub former_logs: Vec<LogId>,
     /// The highest term that a leader has told of.
     pub term: Term,
     /// The edition of the rules and the fleet that a leader last told of.
@@ -67,6 +73,9 @@ pub struct State {
     /// The positions that the log was found to lack, as far as [`Self::lost`] stands for them. A release that did not
     /// list them meant all up to that one.
     pub holes: Option<Vec<RangeInclusive<u64>>>,
+    /// Those of them that no checkpoint had counted, so that a partner's copy of their batches can be taken again.
+    #[serde(default)]
+    pub uncounted: Vec<RangeInclusive<u64>>,
     /// An operator has given up the input that was lost up to this tick.
     pub accepted_loss: Option<Tick>,
     /// The first start since a leader last acknowledged a report.
@@ -106,8 +115,7 @@ pub struct State {
 impl State {
     /// Reads a file that another may have open, and changes nothing.
     pub fn read(path: &Path) -> io::Result<Self> {
-        let (_, state) = newest(&std::fs::read(path)?).ok_or(io::ErrorKind::InvalidData)?;
-        Ok(state)
+        Slots::read(path)
     }
 
     /// Whether it has been made known that the log lacks these positions.
@@ -126,7 +134,19 @@ impl State {
         Witnessed { epoch: self.witnessed, fleet: self.fleet }
     }
 
+    /// The log's id, and those that it had before.
+    pub fn log_ids(&self) -> Vec<LogId> {
+        [&self.former_logs[..], &[self.log]].concat()
+    }
+
+    /// Whether the log has, or has had, one of these ids.
+    pub fn is_akin_to(&self, ids: &[LogId]) -> bool {
+        self.log_ids().iter().any(|id| ids.contains(id))
+    }
+
     pub fn renew_log(&mut self) {
+        self.former_logs.push(self.log);
+        self.former_logs.drain(..self.former_logs.len().saturating_sub(MAX_FORMER_LOGS));
         self.log = LogId(rand::random());
     }
 
@@ -169,6 +189,7 @@ impl State {
 #[derive(Debug)]
 pub struct Slots<T> {
     file: File,
+    path: PathBuf,
     /// How many saves there have been. The newer slot has the higher count.
     saves: u64,
     state: T,
@@ -202,8 +223,9 @@ impl StateFile {
 
     /// See [`Slots::save`].
     pub fn save(&mut self, change: impl FnOnce(&mut State)) -> io::Result<()> {
-        let _writing = self.mirror.as_deref().map(Mirror::time_write);
-        self.slots.save(change)?;
+        let saved = self.slots.save(change);
+        self.mirror.iter().for_each(|mirror| mirror.set_failing(saved.is_err()));
+        saved?;
         self.mirror.iter().for_each(|mirror| mirror.show_state(self.slots.get()));
         Ok(())
     }
@@ -212,7 +234,7 @@ impl StateFile {
 impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
     /// Opens the file. Where there is none, or neither slot is intact, makes one that holds the `first` value.
     pub fn open(path: &Path, first: impl FnOnce() -> T) -> io::Result<Self> {
-        let mut content = Vec::new();
+        let (mut content, _watched) = (Vec::new(), watch());
         let has_bad_sector = match files::read_if_present(path) {
             Err(error) if files::is_unreadable(&error) => {
                 tracing::error!(%error, file = %path.display(), "a part of the state cannot be read");
@@ -235,7 +257,13 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
         {
             tracing::warn!(%error, "cannot have the state overwritten in place, so a full disk may stop the seals");
         }
-        Ok(Self { file: File::options().write(true).open(path)?, saves, state })
+        Ok(Self { file: File::options().write(true).open(path)?, path: path.into(), saves, state })
+    }
+
+    /// Reads a file that another may have open, and changes nothing.
+    pub fn read(path: &Path) -> io::Result<T> {
+        let content = files::read_if_present(path)?.ok_or(io::ErrorKind::NotFound)?;
+        Ok(newest(&content).ok_or(io::ErrorKind::InvalidData)?.1)
     }
 
     /// What was last saved.
@@ -251,8 +279,15 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
         if FULL_WHILE.with_borrow(|path| path.as_ref().is_some_and(|path| path.exists())) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.file.write_all_at(&slot(saves, &state), saves % 2 * SLOT_BYTES as u64)?;
-        self.file.sync_data()?;
+        let (content, _watched) = (slot(saves, &state), watch());
+        if files::is_in_place(&self.file, &self.path, 2 * SLOT_BYTES as u64) {
+            self.file.write_all_at(&content, saves % 2 * SLOT_BYTES as u64)?;
+            self.file.sync_data()?;
+        } else {
+            tracing::warn!(file = %self.path.display(), "something else has deleted or changed a file; writing it again");
+            files::replace_for_overwriting(&self.path, &content.repeat(2))?;
+            self.file = File::options().write(true).open(&self.path)?;
+        }
         (self.saves, self.state) = (saves, state);
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use safezone_net::link::{Dialer, Membership};
 use safezone_protocol::message::lookup::{Answer, Found, Lookup, Question};
-use safezone_protocol::message::{FromSite, Order, ToSite};
+use safezone_protocol::message::{FromSite, Order, Report, ToSite};
 use safezone_protocol::site::{Output, Site};
 use safezone_protocol::{
     Caveat, CoordinatorId, Edition, Now, SealedTick, TICK_MS, Tick, Workers, source_lists,
@@ -64,6 +64,10 @@ struct Uplink {
     outboxes: Vec<Option<mpsc::Sender<FromSite>>>,
     /// The newest rules, which may not be running yet.
     rules: Arc<RuleSet>,
+    /// The version of the mirror that has them.
+    rules_version: u64,
+    /// Reports that wait until a partner has that too.
+    unsent: Vec<(CoordinatorId, Report)>,
     seed: Seed,
     filler: Option<thread::JoinHandle<()>>,
     queries: Queries,
@@ -93,6 +97,8 @@ pub async fn run(
             site: Site::new(boot).with_workers(WORKERS),
             mirror: mirror.clone(),
             outboxes: vec![None; links.len()],
+            rules_version: 0,
+            unsent: Vec::new(),
             filler: None,
             edition,
         };
@@ -162,8 +168,8 @@ impl Uplink {
         }
         if self.site.poll_timeout().is_some_and(|due_ms| due_ms <= now.steady_ms) {
             self.site.handle_timeout(now);
-            self.flush();
         }
+        self.flush();
         self.mirror.set_unheard(self.site.is_unheard());
         let timeout_in_ms =
             self.site.poll_timeout().map_or(u64::MAX, |due| due.saturating_sub(now.steady_ms));
@@ -288,15 +294,7 @@ impl Uplink {
             }
             match output {
                 _ if self.seed == Seed::Wrong => {}
-                Output::Send(to, report) => {
-                    let message = {
-                        let mut core = lock(&self.shared.core);
-                        let machine = (core.machine)();
-                        core.clock.wrap(machine, to, report)
-                    };
-                    let Some(outbox) = self.outboxes.get_mut(usize::from(to.0)) else { continue };
-                    outbox.take_if(|link| link.try_send(message).is_err());
-                }
+                Output::Send(to, report) => self.unsent.push((to, report)),
                 Output::SaveTerm(term) => {
                     self.shared.inbox.ask(|requests| requests.term = requests.term.max(Some(term)))
                 }
@@ -321,10 +319,24 @@ impl Uplink {
                 Output::Install(rules) => {
                     tracing::info!(rules = rules.rules().len(), "installing new rules");
                     lock(&self.shared.core).sequencer.install(Arc::clone(&rules));
-                    self.rules = Arc::clone(&rules);
+                    (self.rules, self.rules_version) =
+                        (Arc::clone(&rules), self.mirror.show_rules(Arc::clone(&rules)));
                     self.shared.inbox.ask(|requests| requests.rules = Some(rules));
                 }
             }
+        }
+        // Once the leader knows that the site runs new rules, a standby that takes over must read records by them too.
+        if self.unsent.is_empty() || !self.mirror.has_copied(self.rules_version) {
+            return;
+        }
+        for (to, report) in self.unsent.drain(..) {
+            let message = {
+                let mut core = lock(&self.shared.core);
+                let machine = (core.machine)();
+                core.clock.wrap(machine, to, report)
+            };
+            let Some(outbox) = self.outboxes.get_mut(usize::from(to.0)) else { continue };
+            outbox.take_if(|link| link.try_send(message).is_err());
         }
     }
 

@@ -45,6 +45,8 @@ pub struct Member {
     compared: Option<Disk>,
     /// See [`Self::with_acknowledged`].
     acknowledged: u64,
+    /// See [`Self::being_its_former_disk`].
+    is_former_disk: bool,
     store: Store,
     /// Whether the partner has had its time, since the start or the last link.
     has_waited: bool,
@@ -62,6 +64,7 @@ impl Member {
             partner: None,
             compared: None,
             acknowledged: 0,
+            is_former_disk: false,
             store: Store::Unreachable,
             has_waited: false,
             is_partner_failing: false,
@@ -75,6 +78,12 @@ impl Member {
     #[must_use]
     pub fn with_acknowledged(self, position: u64) -> Self {
         Self { acknowledged: position, ..self }
+    }
+
+    /// Whether the directory is the very [disk that it was](Saved::former), and has left the set only because it is damaged.
+    #[must_use]
+    pub fn being_its_former_disk(self, is_former_disk: bool) -> Self {
+        Self { is_former_disk, ..self }
     }
 
     /// Its log ends here now. Call it before each other input.
@@ -189,6 +198,10 @@ impl Member {
     fn adopt(&mut self, set: InSyncSet) {
         let saved = &mut self.own.saved;
         if set.generation > saved.generation() {
+            // A disk that is alone in its set has no better one to give way to, although it hears of that only now.
+            let is_alone =
+                |former: &mut Disk| self.is_former_disk && set.active == *former && set.standby.is_none();
+            saved.disk = saved.former.take_if(is_alone).unwrap_or(saved.disk);
             // It has asked for the lead while it was whole, or an operator has given up what it lacks.
             saved.is_whole |= set.active == saved.disk && set.standby.is_none();
             // An invitation was conditional on the last set, so it has been either committed or lost for good.

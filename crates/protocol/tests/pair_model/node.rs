@@ -66,8 +66,11 @@ impl Node {
             *saved = saved.disowned(unused_id + 70);
         }
         let position = log.len() as u64;
-        self.member =
-            Some(Member::new(*saved, position, unused_id).with_acknowledged(position.saturating_sub(1)));
+        self.member = Some(
+            Member::new(*saved, position, unused_id)
+                .with_acknowledged(position.saturating_sub(1))
+                .being_its_former_disk(*is_damaged),
+        );
     }
 
     pub fn kill(&mut self) {

@@ -353,7 +353,8 @@ impl World {
     fn is_stuck(&self) -> bool {
         let mut others = Self::STEPS.into_iter().filter(|step| !matches!(step, AcceptLoss(_)));
         self.has_lost_a_disk
-            && !(self.has_two_bad_disks && self.set_of_two().is_some())
+            && !(self.has_two_bad_disks
+                && self.stored.set.is_some_and(|set| set.generation > self.stored.era))
             && self.nodes.iter().all(|node| !node.directory.saved.is_in_sync())
             && others.all(|step| self.after(step).is_none_or(|next| next == *self))
     }

@@ -47,12 +47,19 @@ impl Secured {
 
     /// Issues the credentials with these flags, and starts nothing.
     pub fn lay_out(coordinators: usize, flags: &[&str]) -> Result<Self> {
-        let cluster = Cluster::lay_out(Spec { coordinators, ..Spec::new(BINARY, CONFIG, 2) })?;
+        Self::lay_out_as(Spec { coordinators, ..Spec::new(BINARY, CONFIG, 2) }, flags)
+    }
+
+    fn lay_out_as(spec: Spec, flags: &[&str]) -> Result<Self> {
+        let cluster = Cluster::lay_out(spec)?;
         let mut fleet = Self { pki: cluster.dir().join("pki"), cluster };
         fleet.certs(&["init"]);
         for (role, kind) in [(Role::Etcd, "etcd"), (Role::Coordinator, "coordinator"), (Role::Site, "site")] {
             for node in fleet.cluster.nodes(role) {
-                fleet.certs(&[&["issue", kind, &fleet.cluster[node].entry.name], flags].concat());
+                // The members of a pair share their site's credentials.
+                if !matches!(node, Node::Partner(_)) {
+                    fleet.certs(&[&["issue", kind, &fleet.cluster[node].entry.name], flags].concat());
+                }
                 fleet.secure(node);
             }
         }
@@ -129,6 +136,34 @@ impl Secured {
 
 const INGEST: Option<&str> = Some("nodes/site-0/ingest.token");
 const SLOW_RECORD: &[&str] = &["-d", r#"{"ms": 500}"#];
+
+#[tokio::test]
+async fn either_member_of_a_pair_wants_the_same_token_before_and_after_a_takeover() -> Result<()> {
+    let spec = Spec { coordinators: 3, pairs: true, ..Spec::new(BINARY, CONFIG, 1) };
+    let (mut fleet, members) = (Secured::lay_out_as(spec, &[])?, [Node::Site(0), Node::Partner(0)]);
+    for node in [Role::Etcd, Role::Coordinator, Role::Site].map(|role| fleet.cluster.nodes(role)).concat() {
+        fleet.cluster.spawn(node)?;
+    }
+    let mut first = None;
+    for victim in [members[0], members[1], members[0]] {
+        let is_ready = |node: &Node| fleet.curl(*node, "/readyz", None, &[]).0 == 200;
+        wait_until("both are ready", PATIENCE, async || members.iter().all(is_ready).then_some(())).await?;
+        for member in members {
+            let args =
+                [&["-H", "Content-Type: application/x-ndjson", "-H", "Idempotency-Key: k"], SLOW_RECORD]
+                    .concat();
+            let send = |token| fleet.curl(member, "/v1/records", token, &args);
+            assert_eq!([send(None).0, send(Some("read.token")).0], [401, 403]);
+            let answer = send(INGEST);
+            assert_eq!((200, &first.get_or_insert(answer.clone()).1), (answer.0, &answer.1));
+            assert_eq!(fleet.curl(member, "/v1/sums", None, &[]).0, 401);
+        }
+        fleet.until("status", json!("FIRING")).await?;
+        fleet.cluster.wipe(victim)?;
+        fleet.cluster.spawn(victim)?;
+    }
+    Ok(())
+}
 
 #[cfg(target_os = "linux")]
 #[tokio::test]

@@ -4,12 +4,14 @@
 //! Otherwise a younger upload gives way to an older one. The oldest is never cut off, so under any load some finish.
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use futures::StreamExt;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
@@ -33,8 +35,8 @@ const STALL: Duration = Duration::from_secs(1);
 /// …to grow by one part in so many. So a trickle holds little memory, or not for long.
 const GROWTH_PARTS: usize = 32;
 
-/// Why a body was not read.
-#[derive(Debug, thiserror::Error)]
+/// Why a body was not read. A standby tells its partner, so variants are only ever appended.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum Unread {
     #[error("the body holds more than {0} bytes; send smaller batches")]
     TooLarge(usize),
@@ -45,7 +47,19 @@ pub enum Unread {
     )]
     TooSlow,
     #[error("the body broke off: {0}")]
-    BrokeOff(axum::Error),
+    BrokeOff(String),
+}
+
+impl Unread {
+    /// A body that [`Room::read`] fails to read for this very reason.
+    pub fn into_body(self) -> Body {
+        Body::from_stream(futures::stream::iter([Err::<Vec<u8>, _>(self)]))
+    }
+
+    fn of(error: &axum::Error) -> Self {
+        let mut causes = std::iter::successors(Some(error as &dyn Error), |it| (*it).source());
+        causes.find_map(|it| it.downcast_ref().cloned()).unwrap_or_else(|| Self::BrokeOff(error.to_string()))
+    }
 }
 
 /// The memory that requests may hold between them: enough for two of the largest.
@@ -123,7 +137,7 @@ impl Room {
         while total <= DRAIN_BODIES * self.max_body_bytes
             && let Some(chunk) = chunks.next().await
         {
-            let chunk = chunk.map_err(Unread::BrokeOff)?;
+            let chunk = chunk.map_err(|error| Unread::of(&error))?;
             total += chunk.len();
             let Ok((body, permit, Listed(_, id))) = &mut held else { continue };
             self.note_size(*id, total);

@@ -5,7 +5,7 @@ pub mod body;
 mod dating;
 mod decoders;
 pub mod ingest;
-mod otlp_errors;
+pub mod otlp_errors;
 pub mod retries;
 mod sources;
 mod sums;

@@ -41,6 +41,17 @@ pub fn skip_to_intact(bytes: &[u8]) -> Option<&[u8]> {
     memchr::memmem::find_iter(bytes, &MARK).map(|at| &bytes[at..]).find(|&rest| take(&mut { rest }).is_some())
 }
 
+/// Each intact frame of a file: its offset, all of it, and its payload.
+pub fn intact(file: &[u8]) -> impl Iterator<Item = (u64, &[u8], &[u8])> {
+    let mut rest = file;
+    std::iter::from_fn(move || {
+        let start = skip_to_intact(rest)?;
+        rest = start;
+        let payload = take(&mut rest)?;
+        Some(((file.len() - start.len()) as u64, &start[..start.len() - rest.len()], payload))
+    })
+}
+
 /// Whether a write that a crash cut short can have left these bytes, which begin at `offset` of their file.
 ///
 /// Such a write ends early or has sectors missing. A frame that is all there and yet wrong has rotted since.
@@ -72,5 +83,5 @@ pub fn write_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
 
 /// The value in such a file, if that is there and intact.
 pub fn read_file<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    postcard::from_bytes(take(&mut &std::fs::read(path).ok()?[..])?).ok()
+    postcard::from_bytes(take(&mut &files::read_if_present(path).ok()??[..])?).ok()
 }

@@ -5,6 +5,7 @@ pub mod columns;
 pub mod format;
 pub mod frame;
 mod misread;
+pub mod reached;
 pub mod reread;
 pub mod scrub;
 mod segment;
@@ -24,10 +25,10 @@ use safezone_rules::RuleSet;
 pub use segment::{Place, Segment};
 pub use translate::Translation;
 
-use crate::lock;
 use crate::mirror::Mirror;
 use crate::sequencer::Unsynced;
 pub use crate::window::RECORD_TICKS;
+use crate::{files, lock, watchdog};
 
 /// A segment is read whole, so this is also the memory that a restart or an audit takes.
 const SEGMENT_BYTES: u64 = 4 << 20;
@@ -155,7 +156,7 @@ impl Log {
         assert!(self.spoiled.is_none(), "the log must be repaired first");
         let (tick, span) = (stamp.tick(), stamp.span());
         let mirror = self.mirror.clone();
-        let _writing = mirror.as_deref().map(Mirror::time_write);
+        let _watched = watchdog::watch();
         self.buffer.clear();
         let mut open = match self.open.take().filter(|open| open.takes(tick, rules)) {
             Some(open) => open,
@@ -181,6 +182,9 @@ impl Log {
         open.segment.last = Place { tick, position: span.last };
         open.segment.bytes += self.buffer.len() as u64;
         self.publish(&open.segment, is_new);
+        if self.is_paired() {
+            reached::note(files::parent(&self.dir), span.last);
+        }
         self.open = Some(open);
         Ok(())
     }
@@ -216,11 +220,15 @@ impl Log {
         old.iter().try_for_each(Segment::remove)
     }
 
+    fn is_paired(&self) -> bool {
+        self.mirror.as_ref().is_some_and(|mirror| mirror.tenure().0 > 0)
+    }
+
     fn create(&mut self, first: Place, rules: &Arc<RuleSet>) -> io::Result<Open> {
         let segment = Segment::new(&self.dir, first);
         let file = File::create(&segment.path).inspect_err(|_| self.spoiled = Some(segment.clone()))?;
-        let is_paired = self.mirror.as_ref().is_some_and(|mirror| mirror.tenure().0 > 0);
-        Header::of(rules).put_numbered(&mut self.buffer, if is_paired { rand::random() } else { 0 });
+        let number = if self.is_paired() { rand::random() } else { 0 };
+        Header::of(rules).put_numbered(&mut self.buffer, number);
         Ok(Open { file, segment, rules: Arc::clone(rules) })
     }
 
@@ -238,5 +246,6 @@ impl Open {
         Arc::ptr_eq(rules, &self.rules)
             && self.segment.bytes < SEGMENT_BYTES
             && tick < self.segment.first.tick + SEGMENT_TICKS
+            && files::is_in_place(&self.file, &self.segment.path, self.segment.bytes)
     }
 }

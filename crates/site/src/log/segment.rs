@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Misread;
 use super::format::Header;
 use crate::files;
+use crate::watchdog::watch;
 
 /// A batch's place in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,7 +44,7 @@ impl Segment {
 
     /// The segments in a directory, oldest first. Their `last` is not known until they have been read.
     pub fn list(dir: &Path) -> io::Result<Vec<Self>> {
-        let mut segments = Vec::new();
+        let (mut segments, _watched) = (Vec::new(), watch());
         for entry in fs::read_dir(dir)? {
             let entry = entry?;
             if let Some(first) = entry.file_name().to_str().and_then(parse_name) {
@@ -64,7 +65,7 @@ impl Segment {
     /// Replaces the content of `buffer` with the segment's. A bad sector is given as damaged bytes, and the result is
     /// where the last of those ends, or 0.
     pub fn read(&self, buffer: &mut Vec<u8>) -> io::Result<usize> {
-        let bytes = usize::try_from(self.bytes).unwrap_or(0);
+        let (bytes, _watched) = (usize::try_from(self.bytes).unwrap_or(0), watch());
         buffer.clear();
         buffer.reserve_exact(bytes);
         match File::open(&self.path).and_then(|file| file.take(self.bytes).read_to_end(buffer)) {
@@ -96,6 +97,7 @@ impl Segment {
 
     /// Durably cuts the file down to `bytes`. If that leaves nothing, it is removed.
     pub fn trim(&self) -> io::Result<()> {
+        let _watched = watch();
         if self.bytes == 0 {
             self.remove()?;
             return self.sync_directory();
@@ -113,6 +115,7 @@ impl Segment {
     /// A full disk that copies on write has no room for that, and the site must start all the same. Should those bytes
     /// then never reach the disk, the next start reports the loss.
     pub fn rewrite_end(&self, end: &[u8]) -> io::Result<()> {
+        let _watched = watch();
         let file = File::options().write(true).open(&self.path)?;
         match file.write_all_at(end, self.bytes - end.len() as u64) {
             Err(error) if files::is_full(&error) => Ok(()),
@@ -120,11 +123,17 @@ impl Segment {
         }
     }
 
+    /// Durably writes some bytes at each of these offsets.
+    pub fn overwrite(&self, pieces: &[(u64, impl AsRef<[u8]>)]) -> io::Result<()> {
+        let _watched = watch();
+        let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+        pieces.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes.as_ref(), *offset))?;
+        file.sync_all()?;
+        self.sync_directory()
+    }
+
     pub fn remove(&self) -> io::Result<()> {
-        match fs::remove_file(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome,
-        }
+        files::remove_if_present(&self.path)
     }
 
     pub fn sync_directory(&self) -> io::Result<()> {

@@ -1,9 +1,10 @@
 //! A member's data directory, apart from what an engine does with it.
 
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::ensure;
@@ -11,11 +12,13 @@ use safezone_protocol::Tick;
 use safezone_protocol::pair::{Disk, InSyncSet, MemberId, Saved};
 use serde::{Deserialize, Serialize};
 
+use super::follower::Progress;
 use super::mending;
 use crate::daemon::SiteArgs;
 use crate::log::format::Contents;
 use crate::log::{Catalog, Misread, Place, Segment};
-use crate::state::{Slots, StateFile};
+use crate::state::{Slots, State, StateFile};
+use crate::watchdog::watched;
 use crate::writer::{LOG_DIR, STATE_FILE};
 use crate::{checkpoint, files, owner, recovery};
 
@@ -28,12 +31,15 @@ pub const HEAD_BYTES: usize = 32;
 const PROMISE_LEAD_TICKS: u64 = 2;
 
 /// What a member keeps beside its log.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Kept {
     #[serde(flatten)]
     pub saved: Saved,
     /// That of the state's file. It changes every few seconds, so whatever puts a backup in place makes it anew.
     birth: Option<Birth>,
+    /// Whether it has left the set only for damage, and is no copy.
+    #[serde(default)]
+    pub is_only_damaged: bool,
 }
 
 /// A file's inode, and when that was made. No copy of it has both.
@@ -42,8 +48,7 @@ struct Birth(u64, Option<SystemTime>);
 
 impl Birth {
     fn of_state(data: &Path) -> io::Result<Self> {
-        StateFile::open(&data.join(STATE_FILE))?;
-        std::fs::metadata(data.join(STATE_FILE)).map(|file| Self(file.ino(), file.created().ok()))
+        watched(|| std::fs::metadata(data.join(STATE_FILE))).map(|file| Self(file.ino(), file.created().ok()))
     }
 }
 
@@ -63,10 +68,12 @@ pub struct Opened {
 pub fn open(args: &SiteArgs, member: MemberId, is_serving: bool) -> anyhow::Result<Opened> {
     let data = &args.data;
     files::create_dir(&data.join(LOG_DIR))?;
+    StateFile::open(&data.join(STATE_FILE))?;
     let ((acknowledged, position), birth) = (ends(data)?, Birth::of_state(data)?);
     owner::claim(data, &args.name, position > 0)?;
     let fresh = Saved::new(Disk { member, id: rand::random() }, position > 0 || is_serving);
-    let mut kept = Slots::open(&data.join(FILE), || Kept { saved: fresh, birth: None })?;
+    let mut kept =
+        Slots::open(&data.join(FILE), || Kept { saved: fresh, birth: None, is_only_damaged: false })?;
     let saved = kept.get().saved;
     // It has taken records as a lone site since a start that found no partner.
     let saved = if saved.set.is_none() { Saved { era: saved.era, ..fresh } } else { saved };
@@ -86,19 +93,30 @@ pub fn open(args: &SiteArgs, member: MemberId, is_serving: bool) -> anyhow::Resu
         );
     }
     let may_have_holes = is_damaged || (saved.is_alone() && saved.set != Some(InSyncSet::first(saved.disk)));
+    let was_copy = saved.former.is_some() && !kept.get().is_only_damaged;
+    let is_only_damaged = !is_copy && !was_copy;
     let saved = if is_copy || is_damaged { saved.disowned(rand::random()) } else { saved };
     ensure!(
         !is_serving || saved.is_alone(),
         "its state's file has been replaced while it runs; restart this site"
     );
-    kept.save(|kept| *kept = Kept { saved, birth: Some(birth) })?;
+    kept.save(|kept| *kept = Kept { saved, birth: Some(birth), is_only_damaged })?;
+    // What becomes of the files is noticed from now on.
+    super::files::COPIED.iter().for_each(|name| _ = files::is_tampered_with(&data.join(name)));
     Ok(Opened { kept, position, acknowledged, may_have_holes })
 }
 
 fn is_damaged(data: &Path) -> io::Result<bool> {
     let checkpoint = data.join(checkpoint::FILE);
     Ok(!mending::holes(data, |_| ())?.is_empty()
-        || (checkpoint.try_exists()? && !checkpoint::is_intact(&checkpoint)?))
+        || (checkpoint.try_exists()? && !checkpoint::is_intact(&checkpoint)?)
+        || recovery::lacks_checkpoint(data, &State::read(&data.join(STATE_FILE))?))
+}
+
+/// Saves what a running member keeps, if something else has deleted or changed that, or the state's file had to be made again.
+pub fn refresh(data: &Path, kept: &mut Slots<Kept>) -> io::Result<()> {
+    let due = Kept { birth: Some(Birth::of_state(data)?), ..*kept.get() };
+    if Slots::read(&data.join(FILE)).ok() == Some(due) { Ok(()) } else { kept.save(|kept| *kept = due) }
 }
 
 /// Fails unless a lone site may run on this directory.
@@ -106,8 +124,8 @@ pub fn check_alone(data: &Path) -> anyhow::Result<()> {
     let path = data.join(FILE);
     if path.try_exists()? {
         let saved = Saved::new(Disk { member: MemberId::A, id: rand::random() }, true);
-        let mut kept = Slots::open(&path, || Kept { saved, birth: None })?;
-        let Kept { saved, birth } = *kept.get();
+        let mut kept = Slots::open(&path, || Kept { saved, birth: None, is_only_damaged: false })?;
+        let Kept { saved, birth, .. } = *kept.get();
         ensure!(
             saved.set.is_none() || saved.is_alone(),
             "it is member {}'s, and the other member may have batches that it lacks. To make the site a lone one, run this \
@@ -129,6 +147,7 @@ pub fn position(data: &Path) -> io::Result<u64> {
 
 /// The same without the log's last group, and with it.
 fn ends(data: &Path) -> io::Result<(u64, u64)> {
+    files::create_dir(&data.join(LOG_DIR))?;
     let mut buffer = Vec::new();
     for segment in Segment::list(&data.join(LOG_DIR))?.iter().rev() {
         segment.read(&mut buffer)?;
@@ -143,8 +162,18 @@ fn ends(data: &Path) -> io::Result<(u64, u64)> {
 /// A segment's first bytes.
 pub fn head(segment: &Segment) -> io::Result<Vec<u8>> {
     let mut head = Vec::new();
-    std::fs::File::open(&segment.path)?.take(HEAD_BYTES as u64).read_to_end(&mut head)?;
+    Segment { bytes: HEAD_BYTES as u64, ..segment.clone() }.read(&mut head)?;
     Ok(head)
+}
+
+/// A process that has followed goes by the state that it saved then, whatever has become of the file.
+pub fn restore_state(data: &Path, progress: &Progress) -> io::Result<()> {
+    files::create_dir(&data.join(LOG_DIR))?;
+    let mut state = StateFile::open(&data.join(STATE_FILE))?;
+    if progress.promised.is_some() && *state.get() != *progress.state {
+        state.save(|state| state.clone_from(&progress.state))?;
+    }
+    Ok(())
 }
 
 /// Readies the state for an engine. `promised` is this process's last promise as a follower, if it has made one.
@@ -165,8 +194,7 @@ pub fn prepare_to_serve(data: &Path, set: InSyncSet, promised: Option<Tick>) -> 
 
 /// The log. Only the segments that may hold batches of these ticks are read for their ends.
 pub fn catalog(data: &Path, ticks: &Range<Tick>) -> io::Result<Catalog> {
-    let (mut segments, misread) =
-        (Segment::list(&data.join(LOG_DIR))?, std::sync::Arc::new(Misread::load(data)));
+    let (mut segments, misread) = (Segment::list(&data.join(LOG_DIR))?, Arc::new(Misread::load(data)));
     let removed = StateFile::open(&data.join(STATE_FILE))?.get().removed;
     segments.retain(|segment| removed.is_none_or(|last| segment.first.position > last.position));
     let (mut buffer, mut next): (_, Option<Place>) = (Vec::new(), None);

@@ -1,7 +1,7 @@
 //! The loop that feeds a member's state machine and carries out what it says.
 
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -54,7 +54,7 @@ pub struct Driver {
     front: Arc<Front>,
     events: Events,
     asks: Vec<Asks>,
-    kept: Slots<Kept>,
+    pub kept: Arc<Mutex<Slots<Kept>>>,
     pub mender: Arc<Mender>,
     member: Member,
     watchdog: Watchdog,
@@ -89,22 +89,19 @@ impl Driver {
         events: Events,
     ) -> Self {
         lock(&front.standby.progress).position = position;
-        let mender = Arc::new(Mender::new(
-            &site.args.data,
-            front.partner.clone(),
-            front.standby.clone(),
-            may_have_holes,
-        ));
+        let mender = Arc::new(Mender::new(front.clone(), may_have_holes));
         Self {
             announcements: vec![None; site.args.coordinators.len()],
-            member: Member::new(kept.get().saved, position, rand::random()).with_acknowledged(acknowledged),
+            member: Member::new(kept.get().saved, position, rand::random())
+                .with_acknowledged(acknowledged)
+                .being_its_former_disk(kept.get().is_only_damaged),
             watchdog: Watchdog::new(now_ms()),
             site,
             url,
             front,
             events,
             asks,
-            kept,
+            kept: Arc::new(Mutex::new(kept)),
             mender,
             link: None,
             links_made: 0,
@@ -258,6 +255,7 @@ impl Driver {
             let is_level = partner.is_some_and(|partner| partner.role == Role::Active(Feed::Level));
             let start = || HeadStart::start(self.site.args.data.clone(), self.front.standby.progress.clone());
             self.head_start = is_level.then(start).transpose()?;
+            self.head_start.iter().for_each(|_| self.mender.note_level());
         }
         self.front.standby.show(own, partner);
         self.route();
@@ -302,13 +300,14 @@ impl Driver {
         while let Some(output) = self.member.poll_output() {
             match output {
                 Output::Save(saved) => {
-                    if let Some(set) = saved.set.filter(|_| saved.set != self.kept.get().saved.set) {
+                    let mut kept = lock(&self.kept);
+                    if let Some(set) = saved.set.filter(|_| saved.set != kept.get().saved.set) {
                         let (active, standby) =
                             (set.active.member, set.standby.map(|disk| disk.member.to_string()));
                         tracing::info!(generation = %set.generation, %active, standby, "the in-sync set has changed");
                     }
-                    self.kept
-                        .save(|kept| kept.saved = saved)
+                    crate::files::create_dir(&self.site.args.data)
+                        .and_then(|()| kept.save(|kept| kept.saved = saved))
                         .context("cannot save this member's part in its pair")?;
                 }
                 Output::Await(is_awaited) => {
@@ -335,10 +334,10 @@ impl Driver {
             engine.mirror.set_tenure(set.tenure);
             Service::start(runtime, engine.mirror.clone(), || Ok(engine), events)
         } else {
-            let Progress { position, promised, .. } = lock(&self.front.standby.progress).clone();
+            let progress = lock(&self.front.standby.progress).clone();
             let (url, head_start) = (self.url.clone(), self.head_start.take());
-            let start = Start { set, url, promised, head_start, mender: self.mender.clone() };
-            let mirror = Arc::new(Mirror::new(set.tenure, self.is_awaited, position));
+            let mirror = Arc::new(Mirror::new(set.tenure, self.is_awaited, progress.position));
+            let start = Start { set, url, progress, head_start, mender: self.mender.clone() };
             Service::start(runtime, mirror.clone(), move || start.recover(&site, mirror), events)
         };
         self.service = Some(service?);
@@ -377,7 +376,7 @@ impl Driver {
         let (runtime, mender) = (self.site.runtime.clone(), self.mender.clone());
         self.copy("follower", move |_, ends| {
             runtime.block_on(mender.prepare());
-            follower::run(&data, progress, ends)
+            follower::run(&data, &progress, ends)
         })
     }
 
@@ -410,6 +409,8 @@ impl Driver {
     fn close_link(&mut self) -> anyhow::Result<()> {
         (self.link, self.is_feed_due) = (None, false);
         if let Some(copying) = self.copying.take() {
+            // That thread may be waiting for the disk, and readiness must not.
+            self.front.standby.show(self.member.word(), None);
             copying.join().expect("copying does not panic");
             if self.service.is_none() {
                 lock(&self.front.standby.progress).position = directory::position(&self.site.args.data)?;

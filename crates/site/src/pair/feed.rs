@@ -11,15 +11,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use safezone_protocol::Tick;
 use safezone_protocol::pair::SILENCE_MS;
+use safezone_rules::RuleSet;
 
-use super::message::{End, Held, Message, Receipt, Round};
+use super::message::{End, Held, Message, News, Receipt, Round};
 use super::{directory, files, links};
-use crate::lock;
 use crate::log::{Catalog, Place, Segment, frame};
 use crate::mirror::{Mirror, Shown};
 use crate::shared::Shared;
 use crate::state::State;
 use crate::writer::LOG_DIR;
+use crate::{lock, watchdog};
 
 /// The most of the log that one round carries. No beat waits long behind that.
 const ROUND_BYTES: u64 = 1 << 20;
@@ -43,13 +44,15 @@ pub struct Copier {
     sent: Option<(Arc<State>, u64)>,
     /// The removal that it has been told of. It may have only an older checkpoint, which needs the segments since.
     removed: Option<Place>,
+    /// The last rules that it was sent with a state.
+    rules: Option<Arc<RuleSet>>,
 }
 
 impl Copier {
     pub fn new(data: &Path, holdings: Vec<Held>) -> Self {
         let held = holdings.into_iter().map(|held| (held.first, held)).collect();
         let (data, files, looked) = (data.into(), files::Sender::default(), Instant::now());
-        Self { data, held, files, looked, sent: None, removed: None }
+        Self { data, held, files, looked, sent: None, removed: None, rules: None }
     }
 
     /// The next round toward `shown`, and whether the follower then has every file too. While it `is_level`, it has been sent
@@ -70,7 +73,14 @@ impl Copier {
         }
         let (dir, mut round) = (self.data.join(LOG_DIR), Round::default());
         let segments = if is_level && is_same_layout {
-            Vec::from_iter(shown.tail.map(|(first, bytes)| Segment { bytes, ..Segment::new(&dir, first) }))
+            let is_kept =
+                |(first, _): &(Place, u64)| first.position > shown.state.removed.unwrap_or_default().position;
+            Vec::from_iter(
+                shown
+                    .tail
+                    .filter(is_kept)
+                    .map(|(first, bytes)| Segment { bytes, ..Segment::new(&dir, first) }),
+            )
         } else {
             let (mut segments, catalog) = (Segment::list(&dir)?, lock(catalog).clone());
             segments.retain(|it| it.first.position > catalog.removed.unwrap_or_default().position);
@@ -82,7 +92,7 @@ impl Copier {
         if is_complete {
             // A checkpoint may reach the follower only after the batches that it counts.
             round.files = self.files.take_steps(&self.data, if is_level { 1 } else { 8 })?;
-            round.end = Some(self.end(shown, is_settled || self.sent.is_none()));
+            round.end = Some(self.end(shown, (is_settled && !shown.lacks_batches) || self.sent.is_none()));
         }
         Ok((round, is_settled))
     }
@@ -130,7 +140,7 @@ impl Copier {
             let wanted = segment.bytes.saturating_sub(from);
             let mut bytes = vec![0; usize::try_from(wanted.min(room)).expect("a round fits in memory")];
             if !bytes.is_empty() {
-                let read = File::open(&segment.path).and_then(|file| file.read_exact_at(&mut bytes, from));
+                let read = watchdog::watched(|| File::open(&segment.path)?.read_exact_at(&mut bytes, from));
                 let Some(()) = unless_removed(read)? else { return Ok(false) };
                 let new = Held { first: segment.first, bytes: 0, head: Vec::new() };
                 let held = self.held.entry(segment.first).or_insert(new);
@@ -149,10 +159,14 @@ impl Copier {
     fn end(&mut self, shown: &Shown, may_remove: bool) -> End {
         let removed = if may_remove { shown.state.removed } else { self.removed };
         let is_sent = self.sent.as_ref().is_some_and(|(state, _)| Arc::ptr_eq(state, &shown.state));
-        let state = (!is_sent || removed != self.removed).then(|| {
+        let rules =
+            shown.rules.clone().filter(|new| self.rules.as_ref().is_none_or(|old| !Arc::ptr_eq(old, new)));
+        self.rules.clone_from(&shown.rules);
+        let state = (!is_sent || removed != self.removed || rules.is_some()).then(|| {
             self.held.retain(|first, _| removed.is_none_or(|last| first.position > last.position));
-            serde_json::to_vec(&State { removed, ..State::clone(&shown.state) })
-                .expect("a state is plain data")
+            let state = State { removed, ..State::clone(&shown.state) };
+            let rules_source = rules.map(|rules| rules.source().to_owned());
+            serde_json::to_vec(&News { state, rules_source }).expect("a state is plain data")
         });
         (self.sent, self.removed) = (Some((shown.state.clone(), shown.layout)), removed);
         End { position: shown.position, state: state.map(Into::into), unix_ms: 0, sealed: Tick(0) }
@@ -194,12 +208,13 @@ pub fn run(
             copier.round(&shown, is_level, &shared.catalog).context("cannot read the log")?;
         // The end of the log cannot be read back. If that lasts, the disk counts as hung, and the partner takes over.
         let is_stuck = is_level && round.end.is_none() && round.appends.is_empty();
-        stuck = is_stuck.then(|| stuck.take().unwrap_or_else(|| mirror.time_write()));
+        stuck = is_stuck.then(|| stuck.take().unwrap_or_else(watchdog::watch));
         let (is_complete, now) = (round.end.is_some(), lock(&shared.core).now());
         if let Some(end) = &mut round.end {
             end.unix_ms = now.unix_ms;
             end.sealed = Tick(shared.metrics.sealed_tick.get().cast_unsigned());
         }
+        let has_news = round.end.as_ref().is_some_and(|end| end.state.is_some());
         outbox.send(Message::Round(round))?;
         let receipt = inbox.recv_timeout(if is_held { PATIENCE } else { PATIENCE_WHILE_COPYING });
         let Message::Receipt(receipt) = receipt.context("the follower has not written its disk in time")?
@@ -214,7 +229,7 @@ pub fn run(
         let is_whole = is_settled && (is_level || shown.state.removed == removed());
         if is_complete && (is_level || (is_held && is_whole)) {
             mirror.note_copied(shown.version, is_settled, now.tick());
-            if std::mem::replace(&mut promised, now.tick()) + 1 < now.tick() {
+            if std::mem::replace(&mut promised, now.tick()) + 1 < now.tick() || has_news {
                 shared.sealable.notify_one();
             }
             on_level.take().into_iter().for_each(|on_level| on_level());
@@ -225,8 +240,8 @@ pub fn run(
         }
         version = shown.version;
         pause = match (is_complete && !copier.files.has_steps(), is_settled && on_level.is_none()) {
-            (false, _) => Duration::ZERO,
-            (true, false) => Duration::from_millis(1),
+            (false, _) if !is_stuck => Duration::ZERO,
+            (false, _) | (true, false) => Duration::from_millis(1),
             (true, true) => PROMISE_EVERY,
         };
     }

@@ -9,10 +9,20 @@ use axum::response::Response;
 use super::front::Front;
 use super::links::{Partner, PartnerChannel};
 use super::message::{Answer, Message, Request};
+use crate::http::body::Unread;
+use crate::http::otlp_errors::Encoded;
 use crate::lock;
 
 /// So many connections are kept for later requests.
 const MAX_IDLE: usize = 256;
+
+/// A request on its way to the active member.
+#[derive(Clone)]
+pub struct Relayed {
+    pub request: Request,
+    /// Why it comes without its body, if it does.
+    pub unread: Option<Unread>,
+}
 
 /// The connections to one spell of the partner as the active member.
 pub struct Forwarder {
@@ -31,8 +41,12 @@ impl Forwarder {
         if idle.is_some() { idle } else { self.partner.dial().await.ok() }
     }
 
-    pub async fn call(&self, mut channel: PartnerChannel, request: Request) -> Answer {
-        let Ok(()) = channel.sender.send(&Message::Request(request)).await else { return Answer::InDoubt };
+    pub async fn call(&self, mut channel: PartnerChannel, relayed: Relayed) -> Answer {
+        let message = match relayed {
+            Relayed { request, unread: None } => Message::Request(request),
+            Relayed { request, unread: Some(unread) } => Message::Unread(request, unread),
+        };
+        let Ok(()) = channel.sender.send(&message).await else { return Answer::InDoubt };
         let Ok(Message::Answer(answer)) = channel.receiver.recv().await else { return Answer::InDoubt };
         let mut idle = lock(&self.idle);
         if idle.len() < MAX_IDLE {
@@ -43,32 +57,36 @@ impl Forwarder {
 }
 
 /// Answers the requests of one connection.
-pub async fn serve(mut channel: PartnerChannel, mut request: Request, front: &Front) {
+pub async fn serve(mut channel: PartnerChannel, mut message: Message, front: &Front) {
     loop {
-        let answer = match request.into_http() {
+        let relayed = match message {
+            Message::Request(request) => Relayed { request, unread: None },
+            Message::Unread(request, unread) => Relayed { request, unread: Some(unread) },
+            _ => return,
+        };
+        let answer = match relayed.into_http() {
             Some(request) => front.answer_partner(request).await,
             None => Answer::NotTaken,
         };
         let Ok(()) = channel.sender.send(&Message::Answer(answer)).await else { return };
-        let Ok(Message::Request(next)) = channel.receiver.recv().await else { return };
-        request = next;
+        let Ok(next) = channel.receiver.recv().await else { return };
+        message = next;
     }
 }
 
-impl Request {
-    pub fn new(head: &Parts, body: Bytes) -> Self {
-        Self {
-            method: head.method.to_string(),
-            uri: head.uri.to_string(),
-            headers: pack(&head.headers),
-            body,
-        }
+impl Relayed {
+    pub fn new(head: &Parts, body: Result<Bytes, Unread>) -> Self {
+        let (method, uri, headers) = (head.method.to_string(), head.uri.to_string(), pack(&head.headers));
+        let unread = body.as_ref().err().cloned();
+        Self { request: Request { method, uri, headers, body: body.unwrap_or_default() }, unread }
     }
 
     pub fn into_http(self) -> Option<axum::extract::Request> {
-        let builder = axum::extract::Request::builder().method(self.method.as_str()).uri(self.uri);
-        let mut request = builder.body(Body::from(self.body)).ok()?;
-        *request.headers_mut() = unpack(self.headers);
+        let Request { method, uri, headers, body } = self.request;
+        let builder = axum::extract::Request::builder().method(method.as_str()).uri(uri);
+        let mut request =
+            builder.body(self.unread.map_or_else(|| Body::from(body), Unread::into_body)).ok()?;
+        *request.headers_mut() = unpack(headers);
         Some(request)
     }
 }
@@ -89,6 +107,7 @@ pub fn response(status: u16, headers: Vec<(String, Bytes)>, body: Bytes) -> Resp
     let mut response = Response::new(Body::from(body));
     *response.status_mut() = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY);
     *response.headers_mut() = unpack(headers);
+    response.extensions_mut().insert(Encoded);
     response
 }
 

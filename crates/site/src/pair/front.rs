@@ -1,15 +1,15 @@
 //! Where a member's requests go: to its own engine, to its partner's, or for a moment nowhere.
 //!
+//! Only the active member answers a batch, so that it counts each refusal. Without one, the answer is to try again.
 //! A batch that may have reached a log is never refused. Its connection is closed, unless its key makes it safe to send again.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use axum::{Router, middleware};
 use safezone_net::Scope;
 use safezone_net::http::ApiError;
 use tokio::sync::watch;
@@ -18,13 +18,16 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
-use super::forward::{self, Forwarder};
+use super::forward::{self, Forwarder, Relayed};
 use super::links::Partner;
-use super::message::{self, Answer};
+use super::message::Answer;
 use super::standby_api::StandbyApi;
 use crate::engine::Setting;
-use crate::http::body::{Room, Unread};
+use crate::http::body::Room;
+use crate::http::otlp_errors::as_status;
 use crate::http::retries::IDEMPOTENCY_KEY;
+use crate::shared::Shared;
+use crate::watchdog;
 
 /// How long requests wait for the pair to have an active member, before they get 503.
 pub const HOLD: Duration = Duration::from_secs(3);
@@ -46,6 +49,7 @@ pub enum Route {
 #[derive(Clone)]
 pub struct Own {
     pub router: Router,
+    pub shared: Arc<Shared>,
     pub requests: TaskTracker,
     /// Gives up the requests that are under way.
     pub abandoned: CancellationToken,
@@ -66,22 +70,25 @@ impl Front {
         Self {
             site: site.clone(),
             route,
-            partner,
-            standby: Arc::new(StandbyApi::new(&site.args.data, &site.pair_gauges)),
+            partner: partner.clone(),
+            standby: Arc::new(StandbyApi::new(&site.args.data, &site.pair_gauges, partner)),
             room,
         }
     }
 
     pub fn router(self: &Arc<Self>) -> Router {
         let batches =
-            Router::new().route("/v1/records", post(relay_batch)).route("/v1/logs", post(relay_batch));
-        let relayed = self.site.security.require(Scope::Ingest, batches).fallback(relay_other);
+            |path| self.site.security.require(Scope::Ingest, Router::new().route(path, post(relay_batch)));
+        let logs = batches("/v1/logs").route_layer(middleware::from_fn(as_status));
+        let relayed = batches("/v1/records").merge(logs).fallback(relay_other);
         let otherwise = relayed.with_state(self.clone()).merge(self.standby.router(&self.site.security));
         let front = self.clone();
         Router::new().fallback(move |request: Request| async move {
             let route = front.route.borrow().clone();
             match route {
-                Route::Own(own) => own.take(request).await,
+                Route::Own(own) if request.uri().path() != "/readyz" || !watchdog::has_hung() => {
+                    own.take(request).await
+                }
                 _ => otherwise.oneshot(request).await.into_response(),
             }
         })
@@ -104,7 +111,8 @@ impl Front {
         }
     }
 
-    async fn relay(&self, request: message::Request) -> Response {
+    async fn relay(&self, relayed: Relayed) -> Response {
+        let Relayed { request, unread } = &relayed;
         let may_repeat = request.method != "POST"
             || request.headers.iter().any(|(name, value)| name == IDEMPOTENCY_KEY && !value.is_empty());
         let (mut routes, deadline, mut is_in_doubt) =
@@ -113,10 +121,10 @@ impl Front {
             && (may_repeat || !is_in_doubt)
             && let Some(route) = self.next_route(&mut routes).await
         {
-            let response = match (route, request.clone()) {
+            let response = match (route, relayed.clone()) {
                 (Route::Partner(forwarder), request) => match ask(&forwarder, request, &mut routes).await {
                     Answer::Given { status, headers, body } => Some(forward::response(status, headers, body)),
-                    Answer::InDoubt => Some(in_doubt()),
+                    Answer::InDoubt => unread.is_none().then(in_doubt),
                     Answer::NotTaken => None,
                 },
                 (Route::Own(own), request) => {
@@ -138,11 +146,7 @@ impl Front {
 }
 
 /// Gives up if the route changes, as it does when the partner falls silent.
-async fn ask(
-    forwarder: &Forwarder,
-    request: message::Request,
-    routes: &mut watch::Receiver<Route>,
-) -> Answer {
+async fn ask(forwarder: &Forwarder, request: Relayed, routes: &mut watch::Receiver<Route>) -> Answer {
     let channel = tokio::select! {
         channel = forwarder.connect() => channel,
         _ = routes.changed() => None,
@@ -170,24 +174,18 @@ fn in_doubt() -> Response {
     ApiError::unavailable("the batch may be in the log").withheld().into_response()
 }
 
-async fn relay_batch(State(front): State<Arc<Front>>, request: Request) -> Result<Response, ApiError> {
+async fn relay_batch(State(front): State<Arc<Front>>, request: Request) -> Response {
     let (head, body) = request.into_parts();
-    let (body, _room) = front.room.read(body).await.map_err(|unread| {
-        let status = match unread {
-            Unread::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
-            Unread::NoRoom => StatusCode::TOO_MANY_REQUESTS,
-            Unread::TooSlow | Unread::BrokeOff(_) => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        ApiError::new(status, unread.to_string())
-    })?;
-    let request = message::Request::new(&head, axum::body::Bytes::copy_from_slice(&body.bytes));
-    drop(body);
-    Ok(front.relay(request).await)
+    let (body, _room) = match front.room.read(body).await {
+        Ok((body, room)) => (Ok(axum::body::Bytes::copy_from_slice(&body.bytes)), Some(room)),
+        Err(unread) => (Err(unread), None),
+    };
+    front.relay(Relayed::new(&head, body)).await
 }
 
 async fn relay_other(State(front): State<Arc<Front>>, request: Request) -> Result<Response, ApiError> {
     let (head, body) = request.into_parts();
     let body = axum::body::to_bytes(body, MAX_OTHER_BODY_BYTES).await;
     let body = body.map_err(|error| ApiError::bad_request(format!("cannot read the body: {error}")))?;
-    Ok(front.relay(message::Request::new(&head, body)).await)
+    Ok(front.relay(Relayed::new(&head, Ok(body))).await)
 }

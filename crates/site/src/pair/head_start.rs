@@ -7,15 +7,15 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use super::files;
 use super::follower::Progress;
+use crate::log::Place;
 use crate::recovery::Recovery;
 use crate::writer::own_rules;
-use crate::{checkpoint, lock};
+use crate::{checkpoint, files, lock};
 
 const PAUSE: Duration = Duration::from_millis(200);
 
-/// It begins again from a newer checkpoint this often. That has forgotten old idempotency keys, and may have a fill.
+/// It begins again this often, from a newer checkpoint or a log that has aged. That has forgotten old idempotency keys, and may have a fill.
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
 /// A recovery, and how often the follower had cut the log when it began.
@@ -63,15 +63,15 @@ impl HeadStart {
     }
 }
 
-/// Reads a little more, and gives how long to rest. `began` has the time and the checkpoint of the last beginning.
+/// Reads a little more, and gives how long to rest. `began` has the time, the checkpoint and the last removal of the last beginning.
 fn step(
     data: &Path,
     kept: &Kept,
     progress: &Mutex<Progress>,
-    began: &mut Option<(Instant, files::Version)>,
+    began: &mut Option<(Instant, (files::Version, Option<Place>))>,
 ) -> anyhow::Result<Duration> {
     let Progress { state, cuts, .. } = lock(progress).clone();
-    let version = files::version(&data.join(checkpoint::FILE))?;
+    let version = (files::version(&data.join(checkpoint::FILE))?, state.removed);
     let is_stale = began.is_some_and(|(at, known)| known != version && at.elapsed() >= RENEW_EVERY);
     let mut known = lock(kept);
     known.take_if(|(recovery, known_cuts)| *known_cuts != cuts || !recovery.goes_with(&state));

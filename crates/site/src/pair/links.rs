@@ -1,5 +1,6 @@
 //! A member's connections: to its partner, and to each coordinator. They only pass messages to and from the driver.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc as blocking};
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use super::{forward, mending};
 use crate::engine::Setting;
 
 const REDIAL_PARTNER: Duration = Duration::from_millis(20);
+const RECHECK_PARTNER: Duration = Duration::from_millis(100);
 const REDIAL_COORDINATOR_MS: std::ops::Range<u64> = 100..300;
 
 /// What a message may hold beside a request's body. The largest is an answer with the sums of every key.
@@ -34,11 +36,28 @@ pub type PartnerChannel = Channel<Message, Message>;
 pub struct Partner {
     dialer: Dialer,
     max_bytes: usize,
+    was_reached: AtomicBool,
 }
 
 impl Partner {
     pub async fn dial(&self) -> Result<PartnerChannel, LinkError> {
-        self.dialer.open_to_partner(self.max_bytes).await
+        let channel = self.dialer.open_to_partner(self.max_bytes).await;
+        self.was_reached.store(channel.is_ok(), Relaxed);
+        channel
+    }
+
+    /// Whether the last dial succeeded. Member `b` can be in sync without one, and could then forward nothing.
+    pub fn was_reached(&self) -> bool {
+        self.was_reached.load(Relaxed)
+    }
+
+    async fn keep_reached(self: Arc<Self>) {
+        loop {
+            if !self.was_reached() {
+                let _ = self.dial().await;
+            }
+            sleep(RECHECK_PARTNER).await;
+        }
     }
 }
 
@@ -60,7 +79,11 @@ impl Connections {
         let hello = Hello { member: Some(flags.member), ..site.args.hello(url, None, None) };
         let traffic = uncounted();
         let dialer = Dialer::new(&site.security, &flags.partner, hello.clone(), &traffic);
-        let partner = Arc::new(Partner { dialer, max_bytes: site.args.limits().max_bytes + SPARE_BYTES });
+        let partner = Arc::new(Partner {
+            dialer,
+            max_bytes: site.args.limits().max_bytes + SPARE_BYTES,
+            was_reached: false.into(),
+        });
         Self { site: site.clone(), hello, traffic, partner }
     }
 
@@ -81,6 +104,7 @@ impl Connections {
             tasks.spawn(keep_coordinator(nth, dialer, site.early_dials[nth].clone(), due, events.clone()));
             asks.push(outbox);
         }
+        tasks.spawn(partner.clone().keep_reached());
         if hello.member == Some(MemberId::A) {
             tasks.spawn(keep_partner(partner.clone(), events.clone()));
         }
@@ -116,15 +140,16 @@ async fn greet(incoming: Incoming, own: Hello, max_bytes: usize, events: Events,
         Ok(Message::Beat(beat)) => {
             _ = events.send(Event::Connected(channel, Some(beat), oneshot::channel().0))
         }
-        Ok(Message::Request(request)) => forward::serve(channel, request, &front).await,
-        Ok(Message::Hole(log, hole)) => {
-            let patch =
-                tokio::task::spawn_blocking(move || mending::patch(&front.site.args.data, log, &hole)).await;
-            let _ = channel.sender.send(&Message::Patch(patch.ok().and_then(Result::ok).flatten())).await;
-            // The other end closes the connection once it has read that.
-            let _ = channel.receiver.recv().await;
+        Ok(request @ (Message::Request(_) | Message::Unread(..))) => {
+            forward::serve(channel, request, &front).await
         }
-        _ => {}
+        Ok(plea) => {
+            // The other end closes the connection once it has read the answer.
+            if mending::answer(&mut channel, plea, front).await.is_ok() {
+                let _ = channel.receiver.recv().await;
+            }
+        }
+        Err(_) => {}
     }
 }
 

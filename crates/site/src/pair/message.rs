@@ -6,7 +6,9 @@ use safezone_protocol::{LogId, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::mending::Hole;
+use crate::http::body::Unread;
 use crate::log::Place;
+use crate::state::State;
 
 /// A connection that begins with a beat is the pair's link. Any other carries one request at a time.
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,6 +24,15 @@ pub enum Message {
     /// The sender's copy of this log lacks these batches.
     Hole(LogId, Hole),
     Patch(Option<Patch>),
+    /// The sender's log has had these ids, and it lacks a sound copy of this file.
+    Lack(Vec<LogId>, String),
+    /// The next bytes of that file. An empty piece ends it, and there is none at all if the partner has no sound copy either.
+    Piece(Bytes),
+    /// Batches that the active member is to [count again](super::strays::count_again).
+    Strays(Bytes),
+    Counted,
+    /// A request whose body the standby could not read, for the active member to count and refuse.
+    Unread(Request, Unread),
 }
 
 /// Some frames of a segment, each with its offset, and the last batch in them. Its header comes too, if that is intact.
@@ -57,12 +68,32 @@ pub struct Round {
 pub struct End {
     /// The last batch.
     pub position: u64,
-    /// The state in JSON, unless it is as before. Segments that it has removed are removed.
+    /// [`News`] in JSON, unless the state is as before. Segments that it has removed are removed.
     pub state: Option<Bytes>,
     /// The fleet's time. The receipt promises that the follower will stamp no batch with its tick or an earlier one.
     pub unix_ms: u64,
     /// The last sealed tick.
     pub sealed: Tick,
+}
+
+/// The state, and any rules that have changed. A takeover reads records by those at once, so they cannot wait for their file.
+#[derive(Serialize)]
+pub struct News {
+    #[serde(flatten)]
+    pub state: State,
+    pub rules_source: Option<String>,
+}
+
+impl News {
+    /// The state is read by itself, since a flattened one could not have every kind of number.
+    pub fn parse(json: &[u8]) -> serde_json::Result<Self> {
+        #[derive(Deserialize)]
+        struct Rest {
+            rules_source: Option<String>,
+        }
+        let Rest { rules_source } = serde_json::from_slice(json)?;
+        Ok(Self { state: serde_json::from_slice(json)?, rules_source })
+    }
 }
 
 /// A step toward a copy of a file beside the log.
@@ -72,6 +103,7 @@ pub enum FileStep {
     Write(Bytes),
     /// Those bytes replace the file of this name.
     Finish(String),
+    /// An earlier release sends this for a file that it lacks. The follower keeps its own.
     Remove(String),
 }
 
@@ -79,7 +111,7 @@ pub enum FileStep {
 pub struct Receipt {
     /// How many [`FileStep`]s are done in all.
     pub file_steps: u64,
-    /// The round has cut away batches up to this tick which had been acknowledged.
+    /// The follower has cut away batches up to this tick which had been acknowledged.
     pub lost_through: Option<Tick>,
 }
 

@@ -3,7 +3,7 @@
 //! The active member runs an engine, as a lone site does, and its `feed` copies the data directory to the standby's `follower`.
 //! That copy is always one which a crash could have left, so taking over is an ordinary recovery. The standby's `head_start`
 //! has done most of that beforehand. Either member's `front` takes requests, and `mending` takes from the other's log what
-//! is damaged in its own.
+//! is damaged in its own. What the active member has lost for good comes back to it as `strays`.
 //!
 //! A lone site is a member that is alone in its set, in all but its tenure. So one engine can go from being either to the other.
 
@@ -22,6 +22,7 @@ mod mending;
 mod message;
 mod service;
 mod standby_api;
+mod strays;
 
 use std::sync::Arc;
 
@@ -45,6 +46,7 @@ pub use self::{
     follower::Follower,
     mending::{apply, holes, patch},
     message::Receipt,
+    strays::{count_again, owed},
 };
 use crate::engine::{Engine, Setting};
 use crate::port::Port;
@@ -105,7 +107,7 @@ impl Seat {
         tasks.spawn(signal.map(move |()| _ = stop.send(Event::Stop)));
         port.lead_to(front.router());
         let driver = Driver::new(site.clone(), url, opened, front, asks, events);
-        tasks.spawn(driver.mender.clone().watch());
+        tasks.spawn(driver.mender.clone().watch(driver.kept.clone()));
         let engine = driver.run(&inbox, engine, || wanted.borrow().as_ref() == Some(&flags))?;
         if engine.is_some() {
             site.runtime.block_on(tasks.shutdown());

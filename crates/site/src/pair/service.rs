@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use safezone_protocol::Tick;
 use safezone_protocol::pair::{Health, InSyncSet};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -14,17 +13,15 @@ use tokio_util::task::TaskTracker;
 
 use super::directory;
 use super::driver::{Event, Events};
+use super::follower::Progress;
 use super::front::Own;
 use super::head_start::HeadStart;
 use super::mending::Mender;
 use crate::engine::{Engine, Setting};
-use crate::lock;
 use crate::mirror::Mirror;
 use crate::shared::Shared;
 use crate::writer::Pairing;
-
-/// A write that takes longer has hung, and the partner should take over.
-const WRITE_PATIENCE: Duration = Duration::from_secs(1);
+use crate::{lock, watchdog};
 
 /// At a handover, input waits this long at most for the requests that are under way, and as long again for the last files.
 const DRAIN: Duration = Duration::from_millis(150);
@@ -33,18 +30,19 @@ const DRAIN: Duration = Duration::from_millis(150);
 pub struct Start {
     pub set: InSyncSet,
     pub url: String,
-    pub promised: Option<Tick>,
+    pub progress: Progress,
     pub head_start: Option<HeadStart>,
     pub mender: Arc<Mender>,
 }
 
 impl Start {
     pub fn recover(self, site: &Arc<Setting>, mirror: Arc<Mirror>) -> anyhow::Result<Engine> {
-        let Self { set, url, promised, head_start, mender } = self;
-        site.runtime.block_on(mender.prepare());
-        let pairing = Pairing { mirror, head_start: head_start.and_then(HeadStart::take) };
-        directory::prepare_to_serve(&site.args.data, set, promised)
+        let Self { set, url, progress, head_start, mender } = self;
+        directory::restore_state(&site.args.data, &progress).with_context(|| site.args.cannot_open())?;
+        site.runtime.block_on(mender.prepare_to_serve());
+        directory::prepare_to_serve(&site.args.data, set, progress.promised)
             .with_context(|| site.args.cannot_open())?;
+        let pairing = Pairing { mirror, head_start: head_start.and_then(HeadStart::take) };
         site.open(pairing)?.start(&url)
     }
 }
@@ -117,9 +115,10 @@ impl Service {
 
     /// The way in, from when the log has been recovered until the engine is told to finish.
     pub fn way_in(&self) -> Option<Own> {
-        let (_, router) = self.engine.get().filter(|_| !self.finishing.is_cancelled())?;
+        let (shared, router) = self.engine.get().filter(|_| !self.finishing.is_cancelled())?;
         Some(Own {
             router: router.clone(),
+            shared: shared.clone(),
             requests: self.requests.clone(),
             abandoned: self.abandoned.clone(),
         })
@@ -132,7 +131,7 @@ impl Service {
 
     pub fn health(&self) -> Health {
         let has_fault = self.engine.get().is_some_and(|(shared, _)| lock(&shared.fault).is_some());
-        match (has_fault || self.mirror.write_time() > WRITE_PATIENCE, self.mirror.is_unheard()) {
+        match (has_fault || self.mirror.is_failing() || watchdog::has_hung(), self.mirror.is_unheard()) {
             (true, _) => Health::DiskFailing,
             (false, true) => Health::Unheard,
             (false, false) => Health::Sound,

@@ -14,10 +14,11 @@ use tokio::sync::Semaphore;
 use super::directory;
 use super::follower::Progress;
 use super::gauges::Gauges;
+use super::links::Partner;
 use crate::audit::{Question, Testimony};
 use crate::http::audit::{self, Evidence};
 use crate::silent_keys::SilentKeysFile;
-use crate::{http, lock};
+use crate::{http, lock, watchdog};
 
 pub struct StandbyApi {
     data: PathBuf,
@@ -25,12 +26,13 @@ pub struct StandbyApi {
     /// This member's word and its partner's.
     words: Mutex<(Option<Word>, Option<Word>)>,
     gauges: Gauges,
+    partner: Arc<Partner>,
 }
 
 impl StandbyApi {
-    pub fn new(data: &Path, gauges: &Gauges) -> Self {
+    pub fn new(data: &Path, gauges: &Gauges, partner: Arc<Partner>) -> Self {
         let (progress, words) = Default::default();
-        Self { data: data.into(), progress, words, gauges: gauges.clone() }
+        Self { data: data.into(), progress, words, gauges: gauges.clone(), partner }
     }
 
     pub fn show(&self, own: Word, partner: Option<Word>) {
@@ -59,7 +61,11 @@ impl StandbyApi {
 
     fn is_standing_by(&self) -> bool {
         let (Some(own), Some(partner)) = *lock(&self.words) else { return false };
-        own.saved.is_in_sync() && !own.is_leaving && partner.role == Role::Active(Feed::Level)
+        own.saved.is_in_sync()
+            && !own.is_leaving
+            && partner.role == Role::Active(Feed::Level)
+            && !watchdog::has_hung()
+            && self.partner.was_reached()
     }
 
     /// Why this member is not ready, or takes no records.
@@ -67,6 +73,7 @@ impl StandbyApi {
         let (Some(own), partner) = *lock(&self.words) else { return "this member is starting".into() };
         let why = match (own.role, partner.map(|partner| partner.role)) {
             _ if own.is_leaving => "is stopping",
+            _ if watchdog::has_hung() => "is waiting for its disk, which hangs",
             (Role::Starting, _) => "is starting",
             (_, Some(Role::Active(Feed::Level))) if !own.saved.is_in_sync() => {
                 "waits for a leader to add it to the pair"

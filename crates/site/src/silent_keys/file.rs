@@ -8,8 +8,8 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use super::{SilentKeys, Update};
-use crate::lock;
 use crate::log::frame;
+use crate::{files, lock};
 
 pub const FILE: &str = "silent-keys";
 /// The file is written afresh once it has doubled, and grown by this much more.
@@ -23,7 +23,10 @@ pub struct SilentKeysFile {
 
 impl SilentKeysFile {
     pub fn load(data: &Path) -> SilentKeys {
-        let (file, mut keys) = (fs::read(data.join(FILE)).unwrap_or_default(), SilentKeys::default());
+        let (file, mut keys) = (
+            files::read_if_present(&data.join(FILE)).ok().flatten().unwrap_or_default(),
+            SilentKeys::default(),
+        );
         let mut rest = &file[..];
         while let Some(Ok(update)) = frame::take(&mut rest).map(postcard::from_bytes::<Update>) {
             keys.histories.entry(update.table).or_default().inherit(update);
@@ -38,9 +41,9 @@ impl SilentKeysFile {
             return Ok(());
         }
         let (path, news) = (data.join(FILE), frames(news)?);
-        if let Some(left) = room.checked_sub(news.len()) {
+        if let Some(left) = room.checked_sub(news.len()).filter(|_| !files::is_tampered_with(&path)) {
             if !news.is_empty() {
-                File::options().append(true).open(path)?.write_all(&news)?;
+                files::change(&path, || File::options().append(true).open(&path)?.write_all(&news))?;
             }
             self.room = left;
             return Ok(());
@@ -52,9 +55,8 @@ impl SilentKeysFile {
         };
         let all = frames(histories.into_iter().map(|(table, history)| history.into_update(table)))?;
         let draft = path.with_added_extension("new");
-        fs::write(&draft, &all)
-            .and_then(|()| fs::rename(&draft, path))
-            .inspect_err(|_| _ = fs::remove_file(&draft))?;
+        let write = || fs::write(&draft, &all).and_then(|()| fs::rename(&draft, &path));
+        files::change(&path, || write().inspect_err(|_| _ = fs::remove_file(&draft)))?;
         self.room = all.len() + SLACK_BYTES;
         Ok(())
     }

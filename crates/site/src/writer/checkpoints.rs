@@ -6,11 +6,11 @@ use std::thread::{self, JoinHandle};
 use safezone_protocol::{LogId, Tick};
 
 use super::Writer;
-use crate::checkpoint::{Checkpoint, Extent, outlast_the_log};
-use crate::lock;
+use crate::checkpoint::{self, Checkpoint, Extent, outlast_the_log};
 use crate::log::RECORD_TICKS;
 use crate::sequencer::CATCH_UP_TICKS;
 use crate::window::Window;
+use crate::{files, lock};
 
 /// A checkpoint is due when a start would read this much of the log, or half a checkpoint's size if that is more.
 const REPLAY_BYTES: u64 = 8 << 20;
@@ -86,8 +86,14 @@ impl Writer {
     /// Takes the next step towards a checkpoint, if one is due.
     pub(super) fn advance_checkpoint(&mut self) {
         let now = lock(&self.shared.core).now().tick();
+        let is_gone = files::is_tampered_with(&self.data.join(checkpoint::FILE));
+        if is_gone {
+            self.checkpoints.saved = Saved::default();
+        }
         self.checkpoints.progress = match std::mem::take(&mut self.checkpoints.progress) {
-            Progress::Idle if self.is_checkpoint_due() => Progress::Held(Box::new(self.take_checkpoint())),
+            Progress::Idle if is_gone || self.is_checkpoint_due() => {
+                Progress::Held(Box::new(self.take_checkpoint()))
+            }
             Progress::Held(checkpoint) if checkpoint.window.log() != self.state.get().log => Progress::Idle,
             Progress::Held(checkpoint) if now > checkpoint.window.tick() + CATCH_UP_TICKS => {
                 let (data, saved) = (self.data.clone(), Saved::of(&checkpoint.window, 0));
@@ -101,6 +107,7 @@ impl Writer {
             Progress::Failed { retry_at } if now >= retry_at => Progress::Idle,
             unchanged => unchanged,
         };
+        self.mirror.iter().for_each(|mirror| mirror.show_lack(self.is_only_in_memory()));
         self.shared.metrics.checkpoint_bytes.set(self.saved_checkpoint().bytes.cast_signed());
     }
 

@@ -17,8 +17,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use maintenance::{Pairing, RULES_FILE, Retention, STATE_FILE, own_rules};
-pub use room::LOG_DIR;
+pub use maintenance::{Pairing, RULES_FILE, Retention, STATE_FILE, own_rules, save_rules};
+pub use rewind::SET_ASIDE_DIR;
+pub use room::{LOG_DIR, give_up_audit_records};
 use safezone_protocol::{Now, Tick, Witnessed};
 use safezone_rules::RuleSet;
 
@@ -149,9 +150,13 @@ impl Writer {
     }
 
     fn commit_all(&mut self, mut batches: Vec<Submission>) {
-        while !batches.is_empty() {
+        while !batches.is_empty() && !self.is_deposed() {
             batches = self.commit(batches);
         }
+        // A group is written only once the one before has been acknowledged. These share their keys with one that was not.
+        batches
+            .into_iter()
+            .for_each(|it| it.answer(Err(Refusal::InDoubt("the partner has taken over".into()))));
     }
 
     /// Answers the batches, but for those that share a key with another of them. Those are given back,

@@ -17,6 +17,7 @@ use crate::log::format::Contents;
 use crate::log::{Place, Segment};
 use crate::sequencer::Horizon;
 use crate::state::StateFile;
+use crate::watchdog::watched;
 use crate::{files, lock};
 
 const DRAFT_DIR: &str = "log.restamped";
@@ -82,16 +83,14 @@ impl Writer {
                         (state.open, state.position, state.is_restamping) = (before.tick + 1, position, true);
                     })
                 });
-        saved.inspect_err(|_| _ = fs::remove_dir_all(&drafts))?;
+        saved.inspect_err(|_| _ = remove_drafts(&drafts))?;
         lock(&self.shared.intake).move_ticks(moved);
         Ok(())
     }
 }
 
 fn write_drafts(dir: &Path, segments: &[Segment], moved: impl Fn(Tick) -> Tick) -> io::Result<()> {
-    if dir.try_exists()? {
-        fs::remove_dir_all(dir)?;
-    }
+    remove_drafts(dir)?;
     files::create_dir(dir)?;
     let (mut buffer, mut last_rules, mut earliest) = (Vec::new(), String::new(), Tick(0));
     for segment in segments {
@@ -126,14 +125,18 @@ pub(super) fn finish(data: &Path, state: &mut StateFile) -> io::Result<()> {
                 .filter(|it| it.first.position == draft.first.position)
                 .try_for_each(Segment::remove)?;
             let new = Segment::new(&log, draft.first);
-            fs::hard_link(&draft.path, &new.path)?;
+            watched(|| fs::hard_link(&draft.path, &new.path))?;
             new.sync_directory()?;
         }
     }
     if state.get().is_restamping {
         state.save(|state| state.is_restamping = false)?;
     }
-    if dir.try_exists()? { fs::remove_dir_all(dir) } else { Ok(()) }
+    remove_drafts(&dir)
+}
+
+fn remove_drafts(dir: &Path) -> io::Result<()> {
+    watched(|| if dir.try_exists()? { fs::remove_dir_all(dir) } else { Ok(()) })
 }
 
 #[cfg(test)]

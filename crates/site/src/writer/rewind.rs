@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use safezone_protocol::Tick;
+use safezone_protocol::{LogId, Tick};
 
 use super::Writer;
 use super::room::LOG_DIR;
@@ -15,7 +15,8 @@ use crate::sequencer::Horizon;
 use crate::state::State;
 use crate::{files, lock};
 
-const SET_ASIDE_DIR: &str = "log.set-aside";
+/// What has been given up, and is kept for an operator to look at.
+pub const SET_ASIDE_DIR: &str = "log.set-aside";
 
 /// No leader takes a report of a tick that is this far ahead, so nobody has relied on such a seal.
 const UNHEARD_TICKS: u64 = 10;
@@ -77,6 +78,7 @@ impl Writer {
         let end = Some(Place { tick: now, position: self.durable_position() });
         self.state.save(|state| {
             *state = State {
+                log: LogId(rand::random()),
                 term: state.term,
                 edition: state.edition,
                 witnessed: state.witnessed,
@@ -85,7 +87,6 @@ impl Writer {
                 lost: end,
                 ..State::default()
             };
-            state.renew_log();
         })?;
         self.recover_again()
     }

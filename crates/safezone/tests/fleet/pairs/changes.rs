@@ -8,7 +8,7 @@ use safezone_lab::cluster::{Cluster, Node, Party, wait_until};
 use super::rig::{COORDINATOR, MEMBERS, PATIENCE, Rig, spec};
 
 /// Moves a member's flags off its command line. Gives the file that it now watches, and what to write there.
-fn use_pair_file(cluster: &mut Cluster, member: Node) -> (PathBuf, String) {
+pub(super) fn use_pair_file(cluster: &mut Cluster, member: Node) -> (PathBuf, String) {
     let entry = &mut cluster[member].entry;
     let at = entry.argv.iter().position(|it| it == "--member").unwrap();
     let (file, flags) = (entry.data.with_extension("flags"), entry.argv.split_off(at).join(" "));

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use safezone_lab::cluster::{Node, Party, wait_until};
 
-use super::rig::{COORDINATOR, MEMBERS, PATIENCE, Rig, spec};
+use super::rig::{COORDINATOR, MEMBERS, PATIENCE, RECORDS, Rig, spec};
 use crate::harness::safezone;
 
 #[tokio::test]
@@ -91,6 +91,42 @@ async fn two_damaged_members_mend_each_other_although_one_starts_twice() {
     rig.cluster.restart(members[1]).await.unwrap();
     rig.whole().await;
     rig.assert_counted_once_at(&MEMBERS).await;
+}
+
+#[tokio::test]
+async fn the_batches_that_a_snapshot_lacks_count_again_once_the_partner_is_back() {
+    let mut rig = Rig::start(spec()).await;
+    let [old, partner] = rig.whole().await;
+    rig.kill_coordinators();
+    let backup = rig.back_up(old).await;
+    rig.flows().await;
+    rig.flows().await;
+    rig.cluster[partner].kill();
+    rig.roll_back(old, &backup);
+    for node in [old, COORDINATOR] {
+        rig.cluster.restart(node).await.unwrap();
+    }
+    rig.down_to(old).await;
+
+    rig.cluster.restart(partner).await.unwrap();
+    rig.until("the loss is reported", "/v1/rules/total", |it| it["reason_code"] == "lost_input").await;
+    let acks = rig.finish().await;
+    let sums =
+        [acks.len() as u64, acks.iter().map(|(number, _)| number).sum()].map(|it| (RECORDS * it).to_string());
+    let has_all = async || {
+        let text = rig
+            .cluster
+            .http()
+            .get(format!("{}/v1/sums", rig.cluster.url(old)))
+            .send()
+            .await
+            .ok()?
+            .text()
+            .await
+            .ok()?;
+        sums.iter().all(|sum| text.lines().any(|line| line.ends_with(&format!(" {sum}")))).then_some(())
+    };
+    wait_until("every batch counts once", PATIENCE, has_all).await.unwrap();
 }
 
 fn first_segment(rig: &Rig, member: Node) -> PathBuf {

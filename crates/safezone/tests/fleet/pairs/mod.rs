@@ -2,12 +2,28 @@
 
 mod changes;
 mod disks;
+mod files;
+mod front;
 mod rig;
+mod sets;
 
-use safezone_lab::cluster::{Party, wait_until};
+use std::process::Command;
+
+use safezone_lab::cluster::{Cluster, Party, wait_until};
 
 use self::rig::{COORDINATOR, MEMBERS, PATIENCE, Rig, spec};
-use crate::harness::safezone;
+use crate::harness::{BINARY, safezone};
+
+/// Waits until the first site is known to have lost input, and gives that up. The rule `total` must not be SAFE before.
+pub async fn accept_loss(cluster: &Cluster) {
+    let accept = async || {
+        let mut command = Command::new(BINARY);
+        command.args(["sites", "accept-loss", "site-0", "--url", cluster.url(COORDINATOR)]);
+        assert_ne!(cluster.get(COORDINATOR, "/v1/rules/total").await?["status"], "SAFE");
+        command.output().unwrap().status.success().then_some(())
+    };
+    wait_until("a loss can be accepted", PATIENCE, accept).await.unwrap();
+}
 
 #[tokio::test]
 async fn either_member_may_be_killed_paused_stopped_or_lose_its_disk() {

@@ -25,7 +25,7 @@ pub const CONFIG: &str = "[fields]\nx = { type = 'number' }\nbad = { type = 'num
     [[rule]]\nname = 'bad'\nvalue = 'sum(bad)'\nabove = 0.5\n";
 
 const SHIPPERS: u64 = 4;
-const RECORDS: u64 = 50;
+pub const RECORDS: u64 = 50;
 
 pub struct Rig {
     pub cluster: Cluster,
@@ -134,11 +134,16 @@ impl Rig {
         }
     }
 
-    /// Stops the shippers, and checks that each of these members' own logs has exactly what was acknowledged.
-    pub async fn assert_counted_once_at(&mut self, members: &[Node]) {
+    /// Stops the shippers, and gives each acknowledged batch's number and answer.
+    pub async fn finish(&mut self) -> Vec<(u64, Answer)> {
         self.stop.store(true, Relaxed);
         tokio::time::timeout(PATIENCE, std::mem::take(&mut self.shippers).join_all()).await.unwrap();
-        let acks = self.acks.lock().unwrap().clone();
+        self.acks.lock().unwrap().clone()
+    }
+
+    /// Stops the shippers, and checks that each of these members' own logs has exactly what was acknowledged.
+    pub async fn assert_counted_once_at(&mut self, members: &[Node]) {
+        let acks = self.finish().await;
         let places = BTreeSet::from_iter(acks.iter().map(|(_, answer)| answer.position));
         let logs = BTreeSet::from_iter(acks.iter().map(|(_, answer)| &answer.log));
         assert_eq!((places.len(), logs.len()), (acks.len(), 1), "each batch has its own place in one log");

@@ -1,6 +1,7 @@
 //! What earlier releases have left: their data, and a fleet that still runs one.
 
 mod data;
+mod pair;
 mod troubled;
 mod upgrade;
 

@@ -38,7 +38,7 @@ fn doubt(site: &Site) {
 }
 
 /// A coordinator says that the fleet's time is `by_ms` ahead of the site's.
-fn correct(site: &mut Site, by_ms: i64) {
+pub(super) fn correct(site: &mut Site, by_ms: i64) {
     let lost_through = tell(site, by_ms);
     site.writer.keep_state(&Requests { lost_through, ..Requests::default() });
     site.pass(0);

@@ -1,5 +1,8 @@
 //! A standby's copy of the directory, against the site that it is copied from.
 
+mod lacks;
+mod takeovers;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
@@ -12,7 +15,9 @@ use safezone_protocol::pair::{Disk, InSyncSet, MemberId};
 use super::*;
 use crate::log::{FAILURES, Log};
 use crate::mirror::Mirror;
-use crate::pair::{COPIED, Copier, Follower, Receipt, Receiver, apply, holes, patch, prepare_to_serve};
+use crate::pair::{
+    COPIED, Copier, Follower, Receipt, Receiver, apply, count_again, holes, owed, patch, prepare_to_serve,
+};
 use crate::recovery::Recovery;
 use crate::writer::{LOG_DIR, Pairing};
 
@@ -63,19 +68,23 @@ impl Standby {
 
     /// Gives whether it has every file, and any loss that it has found.
     fn round(&mut self, site: &Site) -> (bool, Option<Tick>) {
+        self.try_round(site).unwrap()
+    }
+
+    fn try_round(&mut self, site: &Site) -> std::io::Result<(bool, Option<Tick>)> {
         let shown = self.mirror.shown_after(0, Duration::ZERO);
         let (mut round, is_settled) =
             self.copier.round(&shown, self.is_level, &site.writer.shared.catalog).unwrap();
         let now = lock(&site.writer.shared.core).now();
         round.end.iter_mut().for_each(|end| end.unix_ms = now.unix_ms);
-        let lost_through = self.follower.take(&round, now.steady_ms).unwrap();
+        let lost_through = self.follower.take(&round, now.steady_ms)?;
         for step in round.files {
             self.files.0.take(step).unwrap();
             self.files.1 += 1;
         }
         self.copier.note_receipt(&Receipt { file_steps: self.files.1, lost_through });
         self.is_level |= is_settled;
-        (is_settled, lost_through)
+        Ok((is_settled, lost_through))
     }
 
     fn catch_up(&mut self, site: &Site) -> Option<Tick> {
@@ -235,12 +244,12 @@ fn any_damage_in_the_active_log_spares_the_standbys_copy_and_is_mended_from_it()
             standby.mirror.show_log(10);
             assert_eq!(standby.catch_up(&site), None);
             let [hole] = &holes(data.path(), drop).unwrap()[..] else { panic!("one hole was to be found") };
-            assert!(patch(copy.path(), safezone_protocol::LogId(7), hole).unwrap().is_none());
-            apply(data.path(), &patch(copy.path(), log, hole).unwrap().unwrap()).unwrap();
+            assert!(patch(copy.path(), safezone_protocol::LogId(7), hole, false).unwrap().is_none());
+            apply(data.path(), &patch(copy.path(), log, hole, false).unwrap().unwrap()).unwrap();
             assert_eq!(std::fs::read(segment).unwrap(), good);
         }
     }
-    assert!(patch(copy.path(), log, &(10..=10)).unwrap().is_none());
+    assert!(patch(copy.path(), log, &(10..=10), false).unwrap().is_none());
     assert_eq!(standby.take_over(&site, MEAN_OF_X).window(), (vec![10, 45], None));
 }
 
@@ -256,7 +265,7 @@ fn each_copy_of_a_segment_is_mended_from_the_other_although_that_is_damaged_else
     }
     for (to, from) in [(&site.dir, &standby.dir), (&standby.dir, &site.dir)] {
         let hole = holes(to.path(), drop).unwrap().remove(0);
-        apply(to.path(), &patch(from.path(), log, &hole).unwrap().unwrap()).unwrap();
+        apply(to.path(), &patch(from.path(), log, &hole, false).unwrap().unwrap()).unwrap();
     }
     assert_eq!([own, copy].map(|path| std::fs::read(path).unwrap()), [good.clone(), good]);
 }
@@ -287,7 +296,7 @@ fn a_standby_that_takes_over_stamps_no_tick_that_it_has_promised() {
 
 #[test]
 fn every_file_that_a_site_writes_is_copied_or_belongs_to_its_machine() {
-    let own = ["owner", "pair", "turned-away", STATE_FILE];
+    let own = ["owner", "pair", "reached", "turned-away", STATE_FILE];
     let mut named = BTreeSet::new();
     let mut dirs = vec![Path::new(env!("CARGO_MANIFEST_DIR")).join("src")];
     while let Some(dir) = dirs.pop() {
