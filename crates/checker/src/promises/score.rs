@@ -34,6 +34,8 @@ pub enum Mark {
     False,
     /// A failure that the sites at hand showed, and that nobody was paged for.
     Missed,
+    /// One of those that joined a page which was still open for an earlier failure, so that on-call had one.
+    Joined,
     /// One whose page came well after they had.
     Late,
     /// One that paged more than once.
@@ -68,7 +70,7 @@ impl Score {
     fn note(&mut self, mark: Mark, alert: &str, tick: u64) {
         *self.counts.entry(mark).or_default() += 1;
         self.runs.insert(mark, 1);
-        if !matches!(mark, Mark::Incident | Mark::Hidden | Mark::Held) {
+        if !matches!(mark, Mark::Incident | Mark::Hidden | Mark::Joined | Mark::Held) {
             self.examples.entry(mark).or_insert_with(|| (alert.into(), tick));
         }
     }
@@ -78,7 +80,7 @@ impl fmt::Display for Score {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         use Mark::*;
         write!(f, "by the whole truth (and in how many runs):")?;
-        [Incident, Hidden, False, Missed, Late, Repeated, Early, Stuck, Held].iter().try_for_each(|mark| {
+        [Incident, Hidden, False, Missed, Joined, Late, Repeated, Early, Stuck, Held].iter().try_for_each(|mark| {
             let [count, runs] = [&self.counts, &self.runs].map(|it| it.get(mark).unwrap_or(&0));
             write!(f, " {mark:?} {count} ({runs})")
         })
@@ -213,7 +215,10 @@ impl Scored<'_> {
             let due = shown.find(|it| it.end - it.start >= wait + slack).map(|it| it.start + wait + slack);
             match (own.first(), due) {
                 (None, None) => note(Mark::Hidden, ticks.start),
-                (None, Some(due)) => note(Mark::Missed, due),
+                (None, Some(due)) => {
+                    note(Mark::Missed, due);
+                    self.pages.iter().find(|it| it.contains(&due)).inspect(|_| note(Mark::Joined, due));
+                }
                 (Some(page), Some(due)) if page.start > due => note(Mark::Late, due),
                 _ => {}
             }

@@ -156,6 +156,11 @@ impl Gap {
         self.cause.kind() == GapKind::Unseen || (self.is_growing && !self.is_nameless)
     }
 
+    /// Whether it is only the time before its rule could be counted.
+    pub(crate) fn is_of_youth(&self) -> bool {
+        matches!(self.cause, Caveat::ShortLog | Caveat::LacksField(_) | Caveat::Filling)
+    }
+
     /// Its `part` and `is_nameless`, which messages append to the rest. It is 0 for those of [`Self::WHOLE`].
     pub(crate) fn size_code(&self) -> u16 {
         (Part::WHOLE.0 - self.part.0) << 1 | u16::from(self.is_nameless)
@@ -260,6 +265,11 @@ impl Gaps {
     /// Those that concern every key of a rule, and not only the keys that a full table has turned away.
     pub(crate) fn of_every_key(&self) -> Self {
         Self(self.iter().filter(|gap| gap.cause != Caveat::TooManyGroups).cloned().collect())
+    }
+
+    /// Those that are not just the time before their rule could be counted.
+    pub(crate) fn holes(&self) -> Self {
+        Self(self.iter().filter(|gap| !gap.is_of_youth()).cloned().collect())
     }
 
     /// Makes it short enough for a message. Every tick stays in a gap of its kind, and only causes are lost.

@@ -42,6 +42,7 @@ mod records;
 mod regions;
 mod restarts;
 mod restores;
+mod returns;
 mod room;
 mod rows;
 mod scopes;

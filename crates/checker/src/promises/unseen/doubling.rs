@@ -7,7 +7,7 @@ use safezone_protocol::Tick;
 use safezone_zones::Limit;
 
 use super::super::{Alert, DEADLINE_TICKS, Sight, ranges};
-use super::{Departure, Held, Look, Run, Values};
+use super::{Departure, Held, Look, Run, Site, Values};
 use crate::oracle::Truth;
 
 /// A leader's estimate of a value may differ from the oracle's by this share.
@@ -23,9 +23,11 @@ impl Values<'_> {
             Held::Sight(Sight::AtHand(holes), _) => holes.iter().any(|hole| hole.ticks.end > first),
             _ => true,
         };
-        let sites = || self.sites(look.run).in_doubt(look).map(|site| (site.number, site.held(look)));
-        let surely = sites().filter(|(_, all)| all.iter().all(lacks_now)).map(|it| it.0);
-        let perhaps = sites().filter(|(_, all)| all.iter().any(lacks)).map(|it| it.0);
+        let sites = || self.sites(look.run).in_doubt(look).map(|site| (site, site.held(look)));
+        // One that speaks for itself again counts among those that lack nothing.
+        let is_lacking = |site: &Site, held: &Held| lacks_now(held) && !self.is_back(site, *held, look).may;
+        let surely = sites().filter(|(site, all)| all.iter().all(|it| is_lacking(site, it))).map(|it| it.0.number);
+        let perhaps = sites().filter(|(_, all)| all.iter().any(lacks)).map(|it| it.0.number);
         [surely.collect(), perhaps.collect()]
     }
 

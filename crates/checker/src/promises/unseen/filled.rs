@@ -31,7 +31,7 @@ pub enum Standing {
 
 /// The sums that may be a site's last word, the newest first.
 pub(super) struct Words {
-    all: Vec<Sums>,
+    pub all: Vec<Sums>,
     /// The tick by which a leader must have had one of them, or 0 if none need have.
     heard_at: u64,
 }
@@ -79,12 +79,12 @@ impl Values<'_> {
                 let is_barred = lean == Lean::Across && explains(site, held).must;
                 let fills = self.fills(alert, site, held, look, &standing, (most_words, !is_barred))?;
                 for own in self.at_hand(alert, site, held, look)? {
-                    all.extend(fills.iter().map(|fill| added(&own, fill, 1.0)));
-                    all.extend(self.evened(alert, site, held, look, &own));
-                    if lean == Lean::Back || lean == Lean::Across && rule.condition.statistic.is_per_record()
-                    {
-                        all.extend(self.as_it_has_returned(site, held, look, &own));
+                    let filling = self.filling((alert, site, held), (look, &standing, lean), &own);
+                    if filling.by_word {
+                        all.extend(fills.iter().map(|fill| added(&own, fill, 1.0)));
+                        all.extend(self.evened(alert, site, held, look, &own));
                     }
+                    all.extend(filling.stretched);
                 }
             }
             all.dedup();
@@ -156,24 +156,8 @@ impl Values<'_> {
         site.reported_sights(look).chain([sight]).filter_map(evened).collect()
     }
 
-    /// Rule 1: a site's own sums stretched over its holes, if it has had a lease of records since those and lost none.
-    fn as_it_has_returned(&self, site: &Site, held: Held, look: &Look, sums: &[i128]) -> Vec<Sums> {
-        let (rule, lease_ticks) = (self.case.oracle.rule, self.case.oracle.lease_ms / TICK_MS);
-        let has_records = Truth::size(&rule.condition, sums) >= i128::from(rule.condition.min_records.max(1));
-        let stretched = |sight: &Sight| {
-            let Sight::AtHand(holes) = sight else { return None };
-            let had = Vec::from_iter(rule.windows.iter().map(|it| 1.0 - uncovered(holes, it, look.tick)));
-            let is_old =
-                |hole: &Hole| !hole.is_lost && hole.ticks.end.saturating_add(lease_ticks) <= look.tick + 1;
-            (has_records && holes.iter().all(is_old) && had.iter().all(|part| *part > 0.0))
-                .then(|| self.part_of(sums, &Vec::from_iter(had.iter().map(|part| 1.0 / part))))
-        };
-        let Held::Sight(sight @ Sight::AtHand(_), Some(_)) = held else { return Vec::new() };
-        site.reported_sights(look).chain([sight]).filter_map(stretched).collect()
-    }
-
     /// Some sums, each times its weight. A statistic of records takes a whole number of them.
-    fn part_of(&self, sums: &[i128], weights: &[f64]) -> Sums {
+    pub(super) fn part_of(&self, sums: &[i128], weights: &[f64]) -> Sums {
         // A last word has only the count of a site's values, so that adds to the count of the others'.
         let counted = self.case.oracle.rule.is_distinct().then(|| distinct::without_values(sums));
         let sums = counted.as_deref().unwrap_or(sums);
@@ -233,7 +217,7 @@ impl Values<'_> {
     }
 
     /// The sums that a leader may last have had of a site before it left.
-    fn words(&self, alert: &Alert, look: &Look, departure: &Departure) -> Option<Rc<Words>> {
+    pub(super) fn words(&self, alert: &Alert, look: &Look, departure: &Departure) -> Option<Rc<Words>> {
         let id = (look.run, alert.key, departure.site, departure.unseen_ms.start);
         if let Some(words) = self.words.borrow().get(&id) {
             return words.clone();
@@ -512,7 +496,7 @@ impl Odds {
 }
 
 /// The part of a window that some holes take up at a tick. Where they overlap, the largest counts.
-fn uncovered(holes: &[Hole], window: &Window, tick: u64) -> f64 {
+pub(super) fn uncovered(holes: &[Hole], window: &Window, tick: u64) -> f64 {
     let ticks = covered(window, tick);
     let edges = holes.iter().flat_map(|hole| [hole.ticks.start, hole.ticks.end]);
     let edges = Vec::from_iter(edges.map(|edge| edge.clamp(ticks.start, ticks.end)).collect::<BTreeSet<_>>());

@@ -9,6 +9,7 @@ mod doubling;
 mod filled;
 mod inferred;
 mod key_words;
+mod returned;
 mod search;
 mod verdicts;
 

@@ -52,10 +52,11 @@ impl Values<'_> {
         let Held::Sight(sight, Some(departure)) = held else { return Odds::NEVER };
         let (run_out, dropped) =
             (self.has_run_out(site, departure, look), self.is_dropped(site, departure, look));
-        let words = self.key_words(alert, departure, look);
+        let (words, back) = (self.key_words(alert, departure, look), self.is_back(site, held, look));
         if matches!(standing, Standing::Open(_) | Standing::Held)
             || run_out.must
             || dropped.must
+            || back.must
             || !self.may_lack_word(alert, departure, look)
         {
             return Odds::NEVER;
@@ -67,6 +68,7 @@ impl Values<'_> {
         let is_sure = || {
             let may_be_over = run_out.may
                 || dropped.may
+                || back.may
                 || words != [KeyWord::Nothing] && self.may_outgrow_a_floor(alert, departure, look)
                 || self.is_low_total(alert, look.tick) && self.has_halved(alert, departure, look).may;
             matches!(standing, Standing::Calm) && sight.is_unseen() && !may_be_over

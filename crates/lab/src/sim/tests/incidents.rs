@@ -56,6 +56,10 @@ pub(super) fn story(rule: &str, by: &str, failures: &[(usize, Range<i64>)], epis
 
 /// The same, with any requests.
 pub(super) fn story_of(rule: &str, by: &str, flows: Vec<Flow>, episodes: &[Episode]) -> Record {
+    sound(&plan_of(rule, by, flows, episodes))
+}
+
+fn plan_of(rule: &str, by: &str, flows: Vec<Flow>, episodes: &[Episode]) -> Plan {
     let rules = format!(
         "window = '10s'
          lease = '5s'
@@ -65,7 +69,7 @@ pub(super) fn story_of(rule: &str, by: &str, flows: Vec<Flow>, episodes: &[Episo
          rule = [{{ name = 'errors', where = 'status > 0', by = {by}, {rule} }}]"
     );
     let rules = RuleSet::parse(&rules).unwrap().into();
-    sound(&Plan { rules, flows, episodes: episodes.to_vec(), ..plan(1, 5, FLOOD).0 })
+    Plan { rules, flows, episodes: episodes.to_vec(), ..plan(1, 5, FLOOD).0 }
 }
 
 /// Asserts that pages fired or resolved in this order, each within some seconds of the run.
@@ -93,6 +97,21 @@ fn an_incident_pages_and_resolves_while_other_sites_come_and_go() {
     for by in BY {
         let record = story(ERRORS, by, &[(0, 50..70)], &[away(3, 35..68), away(4, 60..130), failover(72)]);
         assert_pages(&record, &[(true, 53..58), (false, 75..82)]);
+    }
+}
+
+/// Site 0 has most of the traffic, is down for a window, and returns with 7% errors.
+#[test]
+fn a_site_that_returns_failing_pages_after_a_lease_however_its_rule_is_written() {
+    let at_site_0 = |status, records, when| Flow { records, ..requests(0, status, when) };
+    let own = [at_site_0(200, 100, -60..50), at_site_0(200, 93, 111..200), at_site_0(502, 7, 111..200)];
+    let others = (1..5).map(|site| Flow { records: 1, ..requests(site, 200, -60..200) });
+    let flows = Vec::from_iter(others.chain(own));
+    let episodes = [episode(50_000, 60_000, Fault::Kill(Target::Site(0), Disk::Intact)), end_at(150)];
+    for value in ["sum(status >= 500) / count()", "mean(status >= 500)"] {
+        let plan = plan_of(&format!("value = '{value}', above = 0.04, window = '1m'"), BY[0], flows.clone(), &episodes);
+        let record = sound(&Plan { shippers: Some(crate::sim::Shippers::Nameless), ..plan });
+        assert!(record.pages.iter().flatten().next().is_some_and(|it| it.at_ms < record.from_ms + 92_000), "{value}");
     }
 }
 

@@ -1,15 +1,17 @@
 //! Which sites a round lacks, since when, and how much of each window.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use itertools::izip;
 use safezone_rules::{Rule, Window};
 
+use super::comeback::{Comeback, are_long, lacks_a_window};
 use super::last_words::LastWords;
+use crate::message::ledger::Sums;
 use crate::monitor::parts::alone::{Alone, CountOver};
 use crate::monitor::parts::evidence::fires_on_silence;
-use crate::monitor::parts::rows::{KeyId, Rows};
+use crate::monitor::parts::rows::KeyId;
 use crate::monitor::parts::{LastWord, memory_ticks};
 use crate::monitor::scope::Scope;
 use crate::store::{JudgedWithout, Lack};
@@ -50,6 +52,8 @@ pub(in crate::monitor) struct Absence {
 #[derive(Clone, Debug, Default)]
 pub(in crate::monitor) struct Absences {
     pub words: LastWords,
+    /// In ticks.
+    pub lease: u64,
     by_site: BTreeMap<SiteId, Absence>,
     /// That of the last absence to begin.
     pub serial: u64,
@@ -67,8 +71,9 @@ pub(in crate::monitor) struct Absent<'a> {
     /// Whether it has a hole that is still growing, and whether that is of only some of its records.
     pub is_draining: bool,
     pub is_partly_dark: bool,
-    /// The last tick of its holes, if it is at hand and they have all closed.
-    pub holes_ended: Option<Tick>,
+    pub comeback: Comeback,
+    /// Whether it is back, and has too little of some window to be stretched.
+    pub lacks_a_window: bool,
     /// Whether it has been unseen for `unseen_for`.
     pub has_run_out: bool,
     absence: &'a Absence,
@@ -133,6 +138,10 @@ pub(in crate::monitor) struct Lacks<'a> {
     pub tick: Tick,
     /// In order.
     pub sites: Vec<Absent<'a>>,
+    /// The same for those whose comeback is complete. They are apart, since most keys need no look at them.
+    pub returned: Vec<Absent<'a>>,
+    /// The most that their holes, stretched, add to any of their sums, as a part of that sum.
+    pub most_stretch: f64,
     /// Whether it has no site, all have run out, and others of the fleet are heard. Its windows are then empty.
     pub are_all_dead: bool,
     /// That of the last absence to begin.
@@ -147,27 +156,25 @@ pub(in crate::monitor) struct Lacks<'a> {
     pub(super) dropped: Vec<SiteId>,
     /// The last words of the missing sites that would not have forgotten their silent keys yet.
     remembering: Vec<&'a LastWord>,
-    /// The sites in the round, in order, each with its own sums once they have been asked for.
-    parts: Vec<(SiteId, OnceLock<Rows>)>,
-    part_of: &'a (dyn Fn(SiteId) -> Rows + Sync),
+    /// The sites in the round, in order.
+    pub at_hand: &'a [SiteId],
+    part_of: &'a PartOf<'a>,
 }
+
+/// Gives one site's sums of one key.
+type PartOf<'a> = dyn Fn(SiteId, KeyId) -> Option<Sums> + Sync + 'a;
 
 impl<'a> Lacks<'a> {
     pub fn get(&self, site: SiteId) -> Option<&Absent<'a>> {
         self.sites.binary_search_by_key(&site, |it| it.site).ok().map(|nth| &self.sites[nth])
     }
 
-    pub fn at_hand(&self) -> impl Iterator<Item = SiteId> {
-        self.parts.iter().map(|(site, _)| *site)
-    }
-
     pub fn is_at_hand(&self, site: SiteId) -> bool {
-        self.parts.binary_search_by_key(&site, |(site, _)| *site).is_ok()
+        self.at_hand.binary_search(&site).is_ok()
     }
 
-    pub fn part(&self, site: SiteId, key: KeyId) -> Option<&[i128]> {
-        let nth = self.parts.binary_search_by_key(&site, |(site, _)| *site).ok()?;
-        self.parts[nth].1.get_or_init(|| (self.part_of)(site)).get(key)
+    pub fn part(&self, site: SiteId, key: KeyId) -> Option<Sums> {
+        self.is_at_hand(site).then(|| (self.part_of)(site, key))?
     }
 
     pub(super) fn young(&self, run: Run) -> Option<&Young> {
@@ -184,12 +191,11 @@ impl<'a> Lacks<'a> {
     }
 }
 
-/// Whether a gap is only the time before its rule could be counted.
-fn is_of_youth(gap: &Gap) -> bool {
-    matches!(gap.cause, Caveat::ShortLog | Caveat::LacksField(_) | Caveat::Filling)
-}
-
 impl Absences {
+    pub fn new(lease: u64) -> Self {
+        Self { lease, ..Self::default() }
+    }
+
     /// Goes on from the same groups' monitor from before an edit. After a new value or limit, rule 3 is decided again.
     pub fn succeed(&mut self, old: &Self, rule: &Rule, has_same_sums: bool, opens_alike: bool) {
         if has_same_sums {
@@ -228,7 +234,7 @@ impl Absences {
     ) {
         let is_missing = |site: SiteId| at_hand.binary_search(&site).is_err();
         let holes =
-            |site: SiteId| gaps.get(&site).into_iter().flat_map(Gaps::iter).filter(|gap| !is_of_youth(gap));
+            |site: SiteId| gaps.get(&site).into_iter().flat_map(Gaps::iter).filter(|gap| !gap.is_of_youth());
         let lacks = |site: SiteId| is_missing(site) || holes(site).next().is_some();
         for site in scope.members.iter().copied().filter(|site| lacks(*site)) {
             let (departure, is_missing) =
@@ -268,9 +274,13 @@ impl Absences {
         let is_member = |site: SiteId| scope.members.binary_search(&site).is_ok();
         self.by_site.retain(|site, _| is_member(*site) && lacks(*site));
         JudgedWithout::retain(&mut self.judged_without, |site| self.by_site.contains_key(site));
+        let needs_word = |site: SiteId| {
+            let has_returned = |it: &Gaps| Comeback::of(rule, it, tick, self.lease) == Comeback::Complete;
+            is_missing(site) || gaps.get(&site).is_some_and(|it| !has_returned(it) || are_long(rule, it, tick))
+        };
         // A site that is back may leave again before it has sent any sums.
         self.words.retain(rule, tick, |site, word| {
-            is_member(site) && (lacks(site) || tick <= word.tick || !has_sums(site))
+            is_member(site) && (needs_word(site) || tick <= word.tick || !has_sums(site))
         });
     }
 
@@ -278,15 +288,16 @@ impl Absences {
     pub fn lacks<'a>(
         &'a self,
         (rule, scope, tick): (&Rule, &Scope, Tick),
-        at_hand: &[SiteId],
+        at_hand: &'a [SiteId],
         gaps: &BTreeMap<SiteId, Gaps>,
-        part_of: &'a (dyn Fn(SiteId) -> Rows + Sync),
+        part_of: &'a PartOf<'a>,
     ) -> Lacks<'a> {
         let absent = |(&site, absence): (&SiteId, &'a Absence)| {
             let is_missing = at_hand.binary_search(&site).is_err();
             let word = self.words.of(site).map(|(word, _)| word);
-            let own = gaps.get(&site).filter(|_| !is_missing).into_iter().flat_map(Gaps::iter);
-            let holes = Gaps::from_iter(own.filter(|gap| !is_of_youth(gap)).cloned());
+            let holes = gaps.get(&site).filter(|_| !is_missing).map(Gaps::holes).unwrap_or_default();
+            let comeback =
+                if is_missing { Comeback::NotYet } else { Comeback::of(rule, &holes, tick, self.lease) };
             let weights = weights(rule, tick, (!is_missing).then_some(&holes), absence.since);
             let is_draining = holes.is_growing();
             let hole = holes.iter().find(|gap| gap.cause.kind() == GapKind::Refused && !gap.is_nameless);
@@ -297,7 +308,8 @@ impl Absences {
                 is_excused: is_missing && scope.excluded.binary_search(&site).is_ok(),
                 is_draining,
                 is_partly_dark: holes.iter().any(|gap| gap.is_growing && gap.part < Part::WHOLE),
-                holes_ended: holes.iter().map(|gap| gap.through).max().filter(|_| !is_draining),
+                comeback,
+                lacks_a_window: comeback > Comeback::NotYet && lacks_a_window(rule, &holes, tick, self.lease),
                 has_run_out: (is_missing || is_draining) && tick >= absence.since + rule.unseen_for_ticks(),
                 absence,
                 word,
@@ -305,7 +317,9 @@ impl Absences {
                 weights,
             })
         };
-        let sites = Vec::from_iter(self.by_site.iter().filter_map(absent));
+        let (returned, sites): (Vec<_>, Vec<_>) =
+            self.by_site.iter().filter_map(absent).partition(|it| it.comeback == Comeback::Complete);
+        let uncovered = returned.iter().flat_map(|it| it.weights(Run::Page, false));
         let is_dead = |site: &SiteId| {
             self.by_site.get(site).is_some_and(|it| tick >= it.since + rule.unseen_for_ticks())
         };
@@ -319,10 +333,11 @@ impl Absences {
             tick,
             serial: self.serial,
             has_more_for_pages: !rule.is_incoming
-                && sites
-                    .iter()
+                && (sites.iter().chain(&returned))
                     .any(|it| it.is_excused || it.is_draining || it.weights[0][0] != it.weights[0][1]),
+            most_stretch: uncovered.map(|part| part / (1.0 - part)).fold(0.0, f64::max),
             sites,
+            returned,
             are_all_dead: at_hand.is_empty()
                 && scope.are_others_heard
                 && scope.missing == scope.members
@@ -331,7 +346,7 @@ impl Absences {
             young: young(rule, tick, at_hand, gaps),
             dropped: self.by_site.iter().filter(|(_, it)| it.is_dropped).map(|(site, _)| *site).collect(),
             remembering: scope.missing.iter().filter_map(remembering).collect(),
-            parts: at_hand.iter().map(|site| (*site, OnceLock::new())).collect(),
+            at_hand,
             part_of,
         }
     }
@@ -362,9 +377,9 @@ fn young(rule: &Rule, tick: Tick, at_hand: &[SiteId], gaps: &BTreeMap<SiteId, Ga
     let (mut uncovered, mut brief) = (vec![0.0; rule.windows.len()], 0);
     let (mut tilted, mut lacks_metric) = (Vec::new(), vec![false; rule.windows.len()]);
     for (site, gaps) in
-        gaps.iter().filter(|(site, it)| at_hand.binary_search(site).is_ok() && it.iter().any(is_of_youth))
+        gaps.iter().filter(|(site, it)| at_hand.binary_search(site).is_ok() && it.iter().any(Gap::is_of_youth))
     {
-        let gaps = Gaps::from_iter(gaps.iter().filter(|gap| is_of_youth(gap)).cloned());
+        let gaps = Gaps::from_iter(gaps.iter().filter(|gap| gap.is_of_youth()).cloned());
         for (metric, through) in gaps.iter().filter_map(|gap| Some((gap.cause.metric()?, gap.through))) {
             let each = izip!(&mut lacks_metric, &rule.windows, rule.sums_of_metric(metric));
             each.for_each(|(lacks, window, is_fed)| {

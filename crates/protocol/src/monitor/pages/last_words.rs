@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 
-use crate::monitor::parts::rows::{KeyId, Rows, add_scaled, has_records_enough, is_negative, stretch};
-use crate::monitor::parts::{LastWord, may_fire_on_silence};
+use super::comeback::say_too_little;
+use crate::monitor::parts::LastWord;
+use crate::monitor::parts::rows::{KeyId, Rows, add_scaled, is_negative, stretch};
 use crate::sums::{add_up, difference};
 use crate::{Caveat, SiteId, Tick};
 
@@ -90,15 +91,14 @@ impl LastWords {
         let none = vec![0; rule.condition.dims()];
         // An older floor fills the hole as older sums do, and no more of it than makes up the better of the two floors.
         let most = uncovered.iter().copied().fold(0.0, f64::max);
-        // Rule 1. Traffic comes back slowly, so a site's first records say too little of a low total.
-        let may_stand_in = word.has_returned && !is_lost && most < 1.0 && !may_fire_on_silence(rule);
         let had = |key: KeyId| old.and_then(|it| it.floors.get(key)).map(|floor| floor[0]);
         let only_before = old.into_iter().flat_map(|it| it.floors.iter());
         let only_before = only_before.filter(|(key, _)| word.floors.get(*key).is_none());
         let floors =
             word.floors.iter().map(|(key, has)| (key, has[0])).chain(only_before.map(|it| (it.0, 0.0)));
+        let times = if word.has_returned { stretch(most) } else { 0.0 };
         let fill = |(key, has): (KeyId, f64)| {
-            (key, [had(key).map_or(has, |had| (has + most * had).min(has.max(had)))])
+            (key, [had(key).map_or(has + has * times, |had| (has + most * had).min(has.max(had)))])
         };
         word.floors = floors.map(fill).collect();
         let old_sums = old.into_iter().filter(|_| !word.is_of_some_keys).flat_map(|it| it.sums.iter());
@@ -117,7 +117,8 @@ impl LastWords {
                         }
                     };
                     let parts = uncovered.iter().map(|part| part.min(most.unwrap_or(1.0)));
-                    match may_stand_in && has_records_enough(rule, own) {
+                    let expected = rule.condition.count(old) as f64 * (1.0 - uncovered[0]);
+                    match word.has_returned && !say_too_little(rule, own, expected) {
                         true => add_scaled(rule, &mut sums, own, parts.map(stretch)),
                         false => add_scaled(rule, &mut sums, old, parts),
                     }

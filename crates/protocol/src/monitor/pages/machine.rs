@@ -96,7 +96,7 @@ pub(in crate::monitor) fn next(mut track: Track, waits: Waits, evidence: Evidenc
             if evidence.grade != Grade::Void {
                 give_verdicts(&mut track, waits, values);
             }
-            sides_of(&track, waits, values, evidence)
+            sides_of(&track, values, evidence)
         }
     };
     advance_waits(&mut track, waits, evidence, sides);
@@ -157,13 +157,13 @@ fn give_verdicts(track: &mut Track, waits: Waits, values: &Values<'_>) {
 }
 
 /// Rules 2, 5 and 6.
-fn sides_of(track: &Track, waits: Waits, values: &Values<'_>, evidence: Evidence<'_>) -> Sides {
+fn sides_of(track: &Track, values: &Values<'_>, evidence: Evidence<'_>) -> Sides {
     let (seen, Verdicts { explainers, takers, .. }) = (values.seen(track), &track.verdicts);
     let mut sides = Sides::exact(seen);
     // Floors prove only the seen value, so the filled value of a calm alert is not looked at.
     if track.phase() != Some(Phase::Open) && (seen == Some(Level::Across) || track.opening.is_some()) {
         let is_explained = explainers.iter().any(|(site, _)| !values.has_word(*site));
-        let is_across = !is_explained && values.is_filled_across(track, awaited(track), waits.lease);
+        let is_across = !is_explained && values.is_filled_across(track, awaited(track));
         let is_theirs = seen == Some(Level::Across) && !values.is_across_without(track, awaited(track));
         let is_across = is_across && !is_theirs;
         sides.opens = (is_across || !values.has_no_site()).then_some(is_across);
@@ -175,7 +175,7 @@ fn sides_of(track: &Track, waits: Waits, values: &Values<'_>, evidence: Evidence
             && !awaits_all
             && !values.has_no_site()
             && !values.is_short_of_records(track)
-            && values.is_filled_back(track, waits.lease);
+            && values.is_filled_back(track);
     }
     sides
 }

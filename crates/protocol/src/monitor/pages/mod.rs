@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | [`last_words`] | what each site last said | |
 //! | [`absences`] | which sites a round lacks, since when, and how much of them | 8 |
+//! | [`comeback`] | when a site with holes speaks for itself again | 1 |
 //! | [`values`] | one key's seen and filled values | 1, 4 |
 //! | [`machine`] | one alert's next state | 2, 3, 5, 6, 7, 9 |
 //!
@@ -15,6 +16,7 @@
 //! plain rule of `for`, `keep_firing_for` and `recover_at`, and asserts that.
 
 mod absences;
+mod comeback;
 mod last_words;
 mod machine;
 #[cfg(test)]
@@ -22,5 +24,6 @@ mod tests;
 mod values;
 
 pub(super) use self::absences::{Absences, Lacks, Run};
+pub(super) use self::comeback::Comeback;
 pub(super) use self::machine::{Evidence, Found, Grade, Sides, Waits, next};
 pub(super) use self::values::{Level, Onset, Values, Word};

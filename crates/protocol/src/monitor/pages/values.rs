@@ -8,12 +8,13 @@ use safezone_rules::Rule;
 use safezone_zones::{Finding, Limit, Undefined};
 
 use super::absences::{Absent, Lacks, Run};
+use super::comeback::{Comeback, say_too_little};
 use super::machine::first_opened;
 use crate::message::Goal;
 use crate::monitor::parts::Crowded;
 use crate::monitor::parts::alone::{Total, recount};
 use crate::monitor::parts::evidence::{excess_under, fires_on_silence};
-use crate::monitor::parts::rows::{KeyId, add_scaled, has_records_enough, is_negative, stretch};
+use crate::monitor::parts::rows::{KeyId, add_scaled, is_negative, stretch};
 use crate::store::Track;
 use crate::sums::{add_up, difference};
 use crate::{Bounds, Cut, SiteId, Tick};
@@ -69,6 +70,13 @@ pub(in crate::monitor) enum Word<'a> {
     Floor(f64),
 }
 
+/// What fills the holes of a site that is back, where its last word still may.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Prefer {
+    Words,
+    Records,
+}
+
 /// The two values.
 impl<'a> Values<'a> {
     pub fn tick(&self) -> Tick {
@@ -106,9 +114,9 @@ impl<'a> Values<'a> {
 
     fn sums_without(&self, except: &[SiteId]) -> Vec<i128> {
         let parts = except.iter().filter_map(|site| self.lacks.part(*site, self.key));
-        let mut sums = parts.fold(self.sums.to_vec(), |sums, part| difference(&sums, part));
+        let mut sums = parts.fold(self.sums.to_vec(), |sums, part| difference(&sums, &part));
         if self.rule.is_distinct() && sums != self.sums {
-            let others = self.lacks.at_hand().filter(|it| !except.contains(it) && !self.is_crowded(*it));
+            let others = self.lacks.at_hand.iter().copied().filter(|it| !except.contains(it) && !self.is_crowded(*it));
             recount(&mut sums, self.sums, (self.lacks.count_over)(self.key, &Vec::from_iter(others)));
         }
         sums
@@ -116,27 +124,37 @@ impl<'a> Values<'a> {
 
     /// Rule 1, with neither the records nor the last words of the sites in `except`.
     pub fn filled(&self, track: &Track, except: &[SiteId]) -> Option<Level> {
-        self.filled_as(track, except, &[])
+        self.filled_as(track, except, Prefer::Records)
     }
 
-    /// The sites whose own records may stand in for their last words: they have had a lease of those, and have lost none.
-    fn returned(&self, lease: u64) -> Vec<SiteId> {
-        let speaks_for_itself = |it: &&Absent<'_>| {
-            it.holes_ended.is_some_and(|tick| self.tick() >= tick + lease)
-                && !it.counts_in(Run::Status)
-                && it.weights(self.run, false).iter().all(|part| *part < 1.0)
-                && self.lacks.part(it.site, self.key).is_some_and(|own| has_records_enough(self.rule, own))
+    pub fn is_filled_back(&self, track: &Track) -> bool {
+        let is_back = |prefer| self.filled_as(track, &[], prefer) <= Some(Level::Back);
+        let mut all = self.absent().chain(self.returned());
+        is_back(Prefer::Records)
+            || (all.any(|it| it.comeback > Comeback::NotYet && it.word.is_some()) && is_back(Prefer::Words))
+    }
+
+    /// Rule 1: whether a site's own sums fill its holes. Once its comeback is complete, its last word counts only for an
+    /// incident that was open as it left.
+    fn speaks_for_itself(&self, absent: &'a Absent<'a>, track: &Track, prefer: Prefer) -> bool {
+        let word = match absent.comeback {
+            Comeback::NotYet => return false,
+            Comeback::Complete if absent.word.is_none() || !self.has_left_during(absent, track) => None,
+            _ => self.words_of(absent).next(),
         };
-        self.absent().filter(speaks_for_itself).map(|it| it.site).collect()
+        let says_enough = |word| {
+            let had = match word {
+                Word::Sums(sums) => self.rule.condition.count(sums) as f64,
+                Word::Floor(floor) => self.rule.condition.key_zones().map_or(0.0, |it| -floor / it.unit()),
+            };
+            let expected = had * (1.0 - absent.weights(self.run, false)[0]);
+            self.lacks.part(absent.site, self.key).is_some_and(|own| !say_too_little(self.rule, &own, expected))
+        };
+        word.is_none_or(|word| prefer == Prefer::Records && !absent.lacks_a_window && says_enough(word))
     }
 
-    pub fn is_filled_back(&self, track: &Track, lease: u64) -> bool {
-        let returned = self.returned(lease);
-        [&[][..], &returned].iter().dedup().any(|it| self.filled_as(track, &[], it) <= Some(Level::Back))
-    }
-
-    fn filled_as(&self, track: &Track, except: &[SiteId], returned: &[SiteId]) -> Option<Level> {
-        let Some((sums, floors)) = self.fill(track, except, returned) else { return Some(Level::Back) };
+    fn filled_as(&self, track: &Track, except: &[SiteId], prefer: Prefer) -> Option<Level> {
+        let Some((sums, floors)) = self.fill(track, except, prefer) else { return Some(Level::Back) };
         let level = self.level(&sums, track);
         let [debts, credits] =
             [-1.0, 1.0].map(|sign| floors.iter().map(|it| (sign * it).max(0.0)).sum::<f64>());
@@ -155,33 +173,33 @@ impl<'a> Values<'a> {
     }
 
     /// Whether that is across, and a rule that has only just begun has seen enough to say so. No word lasts for a new incident.
-    pub fn is_filled_across(&self, track: &Track, except: &[SiteId], lease: u64) -> bool {
-        // Traffic comes back slowly, so a site's first records say too little of a total.
-        let returned =
-            if self.rule.condition.statistic.is_per_record() { self.returned(lease) } else { Vec::new() };
-        let is_across = |it: &&[SiteId]| self.filled_as(&Track::default(), except, it) == Some(Level::Across);
-        let is_across = [&[][..], &returned].iter().dedup().any(is_across);
+    pub fn is_filled_across(&self, track: &Track, except: &[SiteId]) -> bool {
+        let is_across = self.filled_as(&Track::default(), except, Prefer::Words) == Some(Level::Across);
         (is_across || self.goes_on_without_excused(track, except))
             && !self.is_too_young()
             && !self.may_be_tilted(track)
     }
 
     /// The filled sums, and the floors that add to their margin. `None` if no site that counts knows the key.
-    fn fill(&self, track: &Track, except: &[SiteId], own: &[SiteId]) -> Option<(Vec<i128>, Vec<f64>)> {
+    fn fill(&self, track: &Track, except: &[SiteId], prefer: Prefer) -> Option<(Vec<i128>, Vec<f64>)> {
         let (mut sums, mut floors, mut is_known) = (self.sums_without(except), Vec::new(), self.is_known);
         let has_some = except.iter().any(|site| self.lacks.is_at_hand(*site));
         // A total that fires on silence is across without any site, so such a crossing is no other's.
         if !except.is_empty() && (self.is_deserted || has_some) && fires_on_silence(self.rule) {
             return None;
         }
-        self.even_out(&mut sums, except, own);
+        let speaks = |it: &'a Absent<'a>| self.speaks_for_itself(it, track, prefer);
+        let is_stretched = |it: &&'a Absent<'a>| !is_in(except, it) && (speaks(it) || self.is_evened(it));
+        self.absent().filter(is_stretched).for_each(|it| self.even_out(&mut sums, it));
+        let kept = self.returned().take_while(|_| track.incident.is_some()).filter(|it| !speaks(it));
+        let kept = Vec::from_iter(kept.flat_map(|it| repeat(it).zip(self.words_of(it))));
         if let Some(young) = self.lacks.young(self.run) {
             let covered = sums.clone();
             add_scaled(self.rule, &mut sums, &covered, young.uncovered.iter().copied().map(stretch));
         }
         let is_low = !self.words().is_empty() && fires_on_silence(self.rule);
         let (others, mut total) = (OnceCell::new(), Total::of(sums));
-        for (absent, word) in self.words().iter().filter(|(it, _)| !is_in(except, it) && !is_in(own, it)) {
+        for (absent, word) in self.words().iter().chain(&kept).filter(|(it, _)| !is_in(except, it) && !speaks(it)) {
             // Rule 4.
             let has_run_out = absent.has_run_out && (is_low || !self.has_left_during(absent, track));
             let weights = absent.weights(self.run, has_run_out);
@@ -199,7 +217,11 @@ impl<'a> Values<'a> {
             }
             is_known |= most > 0.0;
         }
-        is_known.then(|| (total.into_sums(), floors))
+        let mut sums = total.into_sums();
+        if !floors.is_empty() || !self.is_beyond_stretching(&sums, track) {
+            self.returned().filter(is_stretched).for_each(|it| self.even_out(&mut sums, it));
+        }
+        is_known.then_some((sums, floors))
     }
 
     /// Whether a site's hole has reached a window of the past, of which its last word has nothing.
@@ -218,18 +240,38 @@ impl<'a> Values<'a> {
         !self.rule.windows.iter().all_equal() && (!has_sums() || self.lacks_its_past(absent))
     }
 
-    /// Stretches those and the `returned` sites over their holes. One that lacks a whole window is left out of every window.
-    fn even_out(&self, sums: &mut Vec<i128>, except: &[SiteId], returned: &[SiteId]) {
-        let all = self.absent().take_while(|_| !returned.is_empty() || !self.rule.windows.iter().all_equal());
-        for absent in all.filter(|it| !is_in(except, it) && (is_in(returned, it) || self.is_evened(it))) {
-            let Some(own) = self.lacks.part(absent.site, self.key) else { continue };
-            let uncovered = absent.weights(self.run, absent.has_run_out);
-            if uncovered.iter().any(|part| *part >= 1.0) {
-                *sums = difference(sums, own);
-            } else {
-                add_scaled(self.rule, sums, own, uncovered.iter().copied().map(stretch));
-            }
+    /// Stretches a site's part of some sums over its holes. One that lacks a whole window is left out of every window.
+    fn even_out(&self, sums: &mut Vec<i128>, absent: &Absent<'_>) {
+        let Some(own) = self.lacks.part(absent.site, self.key) else { return };
+        let uncovered = absent.weights(self.run, absent.has_run_out);
+        if absent.lacks_a_window || uncovered.iter().any(|part| *part >= 1.0) {
+            *sums = difference(sums, &own);
+        } else {
+            add_scaled(self.rule, sums, &own, uncovered.iter().copied().map(stretch));
         }
+    }
+
+    /// Whether some sums keep their level whatever the returned sites have of them, which spares a look at each after a restart
+    /// of many. No site has more of a count than all have. Margins are concave, so the corners of a simplex around that suffice.
+    fn is_beyond_stretching(&self, sums: &[i128], track: &Track) -> bool {
+        let (condition, dims) = (&self.rule.condition, sums.len());
+        let are_counts = self.rule.only_counts() || condition.statistic.counted_dims() == dims;
+        if self.returned().nth(dims).is_none() || !are_counts || self.lacks.most_stretch >= 1.0 {
+            return false;
+        }
+        let corner = |nth: usize| {
+            let (mut corner, times) = (sums.to_vec(), self.lacks.most_stretch * dims as f64);
+            add_scaled(self.rule, &mut corner, self.sums, (0..dims).map(|it| if it == nth { times } else { 0.0 }));
+            corner
+        };
+        let (level, mut corners) = (self.level(sums, track), (0..dims).map(corner).chain([sums.to_vec()]));
+        let zones = Goal::limit_for(self.rule, level == Some(Level::Back)).key_zones();
+        zones.is_some_and(|zones| match level {
+            Some(Level::Back) => corners.all(|it| zones.calm(1.0, &it) >= 0.0),
+            Some(Level::Across) if dims == 1 => corners.all(|it| self.level(&it, track) == level),
+            Some(Level::Across) => corners.all(|it| zones.firing(1.0, &it) > 0.0),
+            _ => false,
+        })
     }
 
     /// Whether the sites that lack nothing now had half of a total as this one left, and have lost half of that since.
@@ -243,14 +285,14 @@ impl<'a> Values<'a> {
         let Some((_, theirs)) = theirs[..left_later].last() else { return false };
         let value = |sums: &[i128]| self.rule.condition.estimate(sums);
         let values = value(total).zip(value(&difference(total, theirs))).zip(value(now));
-        self.lacks.at_hand().any(|site| self.get(site).is_none())
+        self.lacks.at_hand.iter().any(|site| self.get(*site).is_none())
             && values.is_some_and(|((all, then), now)| then > 0.0 && 2.0 * then >= all && 2.0 * now < then)
     }
 
     /// Rule 4: whether the sites that lack nothing have doubled their value since a crossing's `onset`, or halved it under
     /// `below`. A site that comes or goes moves that value too, so the onset is then noted afresh.
     pub fn have_others_worsened(&self, onset: &mut Option<Box<Onset>>) -> bool {
-        let whole = self.lacks.at_hand().count() - self.absent().filter(|it| !it.is_missing).count();
+        let whole = self.lacks.at_hand.len() - self.absent().filter(|it| !it.is_missing).count();
         let sites = (self.lacks.serial, whole, self.crowded.0.sites.len());
         let Some(now) = self.rule.condition.estimate(&self.others().0) else { return false };
         onset.take_if(|it| it.0 != sites);
@@ -263,7 +305,8 @@ impl<'a> Values<'a> {
 
     fn others(&self) -> Others {
         let at_hand = self.absent().filter_map(|it| self.lacks.part(it.site, self.key));
-        let now = difference(self.sums, &add_up(self.sums.len(), at_hand));
+        let mut now = at_hand.fold(self.sums.to_vec(), |sums, part| difference(&sums, &part));
+        self.returned().for_each(|it| self.even_out(&mut now, it));
         // A site at hand is taken for a part of every total. It may have been away, so a negative one is not taken out.
         let since = |it: &Absent<'_>| if self.lacks.is_at_hand(it.site) { Tick(u64::MAX) } else { it.left };
         let part = |it: &Absent<'_>| Some((since(it), it.word?.part_of_totals(self.key)?.to_vec()));
@@ -312,7 +355,7 @@ impl<'a> Values<'a> {
         if self.run == Run::Page || track.opening.is_none() || excused.peek().is_none() {
             return false;
         }
-        let Some((mut sums, _)) = self.fill(track, except, &[]) else { return false };
+        let Some((mut sums, _)) = self.fill(track, except, Prefer::Words) else { return false };
         for absent in excused {
             let had = absent.word.and_then(|it| it.sums.get(self.key)).unwrap_or_default();
             add_scaled(self.rule, &mut sums, had, absent.left_behind(self.rule, self.tick()));
@@ -336,6 +379,10 @@ impl<'a> Values<'a> {
     fn absent(&self) -> impl Iterator<Item = &'a Absent<'a>> + use<'a> {
         let run = self.run;
         self.lacks.sites.iter().filter(move |it| it.counts_in(run))
+    }
+
+    fn returned(&self) -> impl Iterator<Item = &'a Absent<'a>> + use<'a> {
+        if self.run == Run::Page { self.lacks.returned.iter() } else { [].iter() }
     }
 
     fn get(&self, site: SiteId) -> Option<&'a Absent<'a>> {
@@ -377,7 +424,7 @@ impl<'a> Values<'a> {
 
     /// Whether it has no site to go by, and its sites may only be cut off.
     pub fn has_no_site(&self) -> bool {
-        self.lacks.at_hand().all(|site| self.is_crowded(site)) && !self.lacks.are_all_dead
+        self.lacks.at_hand.iter().all(|site| self.is_crowded(*site)) && !self.lacks.are_all_dead
     }
 
     /// The sites that are unseen, or have lost input.
@@ -392,7 +439,7 @@ impl<'a> Values<'a> {
 
     /// Whether its filled value may differ from its seen value.
     pub fn lacks_anything(&self) -> bool {
-        self.absent().next().is_some() || self.lacks_any() || self.has_no_site()
+        self.absent().chain(self.returned()).next().is_some() || self.lacks_any() || self.has_no_site()
     }
 
     /// The tick of the finding, or that at which the last of its unseen sites was missed if that is later.
@@ -416,6 +463,7 @@ impl<'a> Values<'a> {
             // A proof that had a site's records says nothing of the others without them.
             let is_draining = !it.is_missing && fires_on_silence(self.rule);
             (is_first || is_draining)
+                && it.comeback == Comeback::NotYet
                 && (may_have_had_it || self.words_of(it).next().is_some())
                 && *may_be_theirs
         };
@@ -427,7 +475,7 @@ impl<'a> Values<'a> {
     }
 
     pub fn still_explains(&self, site: SiteId, since: Tick, lease: u64) -> bool {
-        let may_do = self.get(site).is_some() && !self.has_worsened;
+        let may_do = self.get(site).is_some_and(|it| it.comeback == Comeback::NotYet) && !self.has_worsened;
         let may_do = if self.is_crowded(site) { self.may_lack_enough(since, lease) } else { may_do };
         may_do && self.tick() < since + self.rule.unseen_for_ticks()
     }
@@ -488,7 +536,7 @@ impl<'a> Values<'a> {
         let are_takers = !left.is_empty() && are_cleared() != Some(true);
         let mut takers = Vec::from_iter(left.iter().map(|it| it.site).filter(|_| are_takers));
         if are_takers && self.filled(track, &[]) > Some(Level::Back) {
-            takers = self.without_bystanders(track, takers);
+            takers = self.without_bystanders(track, &left);
         }
         takers.extend(self.crowded.0.sites.iter().filter(|_| self.crowded.1 == self.tick()));
         takers
@@ -496,19 +544,31 @@ impl<'a> Values<'a> {
 
     /// Leaves out those of some sites whose last words are harmless, unless the filled value is not back without the rest.
     /// A word is harmless if the value is back with it, and would be if each of the sites had said the same.
-    fn without_bystanders(&self, track: &Track, sites: Vec<SiteId>) -> Vec<SiteId> {
+    fn without_bystanders(&self, track: &Track, sites: &[&'a Absent<'a>]) -> Vec<SiteId> {
         let is_back_with = |word: &[i128], times: usize| {
             let mut sums = self.sums.to_vec();
             add_scaled(self.rule, &mut sums, word, repeat(times as f64));
             self.level(&sums, track) == Some(Level::Back)
         };
-        let is_harmless = |site: &SiteId| match self.get(*site).and_then(|it| self.words_of(it).next()) {
-            Some(Word::Sums(word)) => is_back_with(word, 1) && is_back_with(word, sites.len()),
-            Some(Word::Floor(floor)) => floor >= 0.0,
-            None => false,
+        let is_harmless = |absent: &'a Absent<'a>| {
+            let own = self.own_word(absent, track);
+            match own.as_deref().map(Word::Sums).or_else(|| self.words_of(absent).next()) {
+                Some(Word::Sums(word)) => is_back_with(word, 1) && is_back_with(word, sites.len()),
+                Some(Word::Floor(floor)) => floor >= 0.0,
+                None => false,
+            }
         };
-        let rest = Vec::from_iter(sites.iter().copied().filter(|site| !is_harmless(site)));
-        if rest.len() < sites.len() && self.filled(track, &rest) <= Some(Level::Back) { rest } else { sites }
+        let rest = Vec::from_iter(sites.iter().filter(|it| !is_harmless(it)).map(|it| it.site));
+        let suffice = rest.len() < sites.len() && self.filled(track, &rest) <= Some(Level::Back);
+        if suffice { rest } else { sites.iter().map(|it| it.site).collect() }
+    }
+
+    /// A site's own sums with its holes filled, if they stand for its last word.
+    fn own_word(&self, absent: &'a Absent<'a>, track: &Track) -> Option<Vec<i128>> {
+        self.speaks_for_itself(absent, track, Prefer::Records).then_some(())?;
+        let mut own = self.lacks.part(absent.site, self.key)?.to_vec();
+        self.even_out(&mut own, absent);
+        Some(own)
     }
 
     /// The same for the sites that have lost some of their servers during the incident. A last word stands for all of a
@@ -539,15 +599,19 @@ impl<'a> Values<'a> {
 
     /// The sites that keep an incident open although the seen value is back.
     pub fn awaited_sites(&self, track: &Track) -> Vec<SiteId> {
-        let has_records =
-            |word: &Word<'_>| !matches!(word, Word::Sums(sums) if sums.iter().all(|sum| *sum == 0));
-        let with_records = || self.words().iter().filter(|(_, word)| has_records(word)).map(|(it, _)| *it);
-        let left = with_records().filter(|it| self.has_left_during(it, track)).map(|it| it.site);
-        let mut sites = self.without_bystanders(track, left.dedup().collect());
+        let has_records = |absent: &&'a Absent<'a>| {
+            let has_any = |word| !matches!(word, Word::Sums(sums) if sums.iter().all(|sum| *sum == 0));
+            let own = self.own_word(absent, track);
+            own.map_or_else(|| self.words_of(absent).any(has_any), |own| own.iter().any(|sum| *sum != 0))
+        };
+        let all = self.absent().merge_by(self.returned(), |a, b| a.site < b.site);
+        let with_records = Vec::from_iter(all.filter(has_records));
+        let left = with_records.iter().copied().filter(|it| self.has_left_during(it, track));
+        let mut sites = self.without_bystanders(track, &Vec::from_iter(left));
         sites.extend(&track.verdicts.takers);
         sites.extend(self.lacking().take_while(|_| !self.rule.resolve_on_partial));
         if sites.is_empty() {
-            sites.extend(with_records().filter(|it| !it.has_run_out).map(|it| it.site));
+            sites.extend(with_records.iter().filter(|it| !it.has_run_out).map(|it| it.site));
         }
         sites.sort_unstable();
         sites.dedup();

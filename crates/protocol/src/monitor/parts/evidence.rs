@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use safezone_rules::Rule;
-use safezone_zones::{Condition, Finding, Limit};
+use safezone_rules::{Rule, Window};
+use safezone_zones::{Binary, Condition, Expr, Finding, Limit, Statistic};
 
 use crate::monitor::scope::Scope;
 use crate::sums::{add_up, difference};
@@ -132,11 +132,42 @@ pub fn may_fire_on_silence(rule: &Rule) -> bool {
     rule.key_limits.forget_after_ticks > 0 || fires_on_silence(rule)
 }
 
+/// Whether a rule does arithmetic between windows. A burn rate does not: it only takes the lower of their values.
+pub(in crate::monitor) fn compares_windows(rule: &Rule) -> bool {
+    /// The windows that a formula reads, or `None` if it compares some.
+    fn windows(rule: &Rule, formula: &Expr) -> Option<Vec<Window>> {
+        match formula {
+            Expr::Total(nth) => Some(vec![rule.windows[*nth]]),
+            Expr::Constant(_) | Expr::Mean(_) => Some(Vec::new()),
+            Expr::Unary(_, inner) => windows(rule, inner),
+            Expr::Binary(function, left, right) => {
+                let sides = [windows(rule, left)?, windows(rule, right)?];
+                let is_apart = matches!(function, Binary::Min | Binary::Max) || sides.iter().any(Vec::is_empty);
+                Some(sides.concat()).filter(|all| is_apart || all.iter().all(|it| *it == all[0]))
+            }
+        }
+    }
+    matches!(&rule.condition.statistic, Statistic::Totals { formula, .. } if windows(rule, formula).is_none())
+}
+
 #[cfg(test)]
 mod tests {
     use safezone_rules::RuleSet;
 
-    use super::may_fire_on_silence;
+    use super::{compares_windows, may_fire_on_silence};
+
+    #[test]
+    fn a_burn_rate_compares_no_windows() {
+        for (value, compares) in [
+            ("rate()[10s] / rate()", true),
+            ("abs(mean(x)[1m] - mean(x)[5m])", true),
+            ("sum(x) / count()", false),
+            ("min(sum(x)[1m] / count()[1m], sum(x)[5m] / count()[5m]) / 0.001", false),
+        ] {
+            let rule = format!("fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = '{value}'\nabove = 2");
+            assert_eq!(compares_windows(&RuleSet::parse(&rule).unwrap().rules()[0]), compares, "{value}");
+        }
+    }
 
     #[test]
     fn a_default_of_zero_does_not_keep_rows_from_firing_on_silence() {

@@ -21,7 +21,7 @@ pub(crate) struct LastWord {
     pub sums: Rows,
     /// Whether the last loss of the site's input had left every window by then. Not stored.
     pub is_past_loss: bool,
-    /// Whether the site had had a lease of records since its holes. Not stored.
+    /// Whether the site spoke for itself by then, although it had holes. Not stored.
     pub has_returned: bool,
     /// What the site added to the margins of other keys. A positive floor is in
     /// [harmless records](safezone_zones::KeyZones::harmless_record), since a limit may be edited while the site is away.

@@ -61,11 +61,6 @@ pub(in crate::monitor) fn is_negative(rule: &Rule, sums: &[i128]) -> bool {
     rule.condition.estimate(sums).is_some_and(|it| it < 0.0)
 }
 
-/// Whether one site's sums have the records for a value of their own.
-pub(in crate::monitor) fn has_records_enough(rule: &Rule, sums: &[i128]) -> bool {
-    rule.condition.count(sums) >= i128::from(rule.condition.min_records.max(1))
-}
-
 /// How many times the covered part of a window goes into the `uncovered` part. With nothing covered there is no telling.
 pub(in crate::monitor) fn stretch(uncovered: f64) -> f64 {
     if uncovered < 1.0 { uncovered / (1.0 - uncovered) } else { 0.0 }

@@ -307,6 +307,11 @@ impl Alert {
         !self.page_follows() || self.tracks().iter().any(waits)
     }
 
+    /// Whether some sites explain its crossing.
+    pub fn has_explainers(&self) -> bool {
+        self.tracks().iter().any(|track| !track.verdicts.explainers.is_empty())
+    }
+
     /// Whether unseen sites had kept its crossing from paging for a lease by this tick.
     pub fn is_unconfirmed_at(&self, tick: Tick) -> bool {
         self.page.is_unconfirmed_at(tick, self.waits)

@@ -210,6 +210,7 @@ impl<P: Prover> Monitor<P> {
         let (cover, latest, doubt, blindness, summary, validity, held_since_ms, unwatched, needs) =
             Default::default();
         let mut monitor = Self {
+            absences: Absences::new(subject.lease_ms / crate::TICK_MS),
             recounter,
             subject,
             keys,
@@ -219,7 +220,6 @@ impl<P: Prover> Monitor<P> {
             doubt,
             blindness,
             mended_rows: None,
-            absences: Absences::default(),
             unsettled_through: Tick(0),
             past: Past::Empty,
             reviews: Reviews::default(),

@@ -12,7 +12,8 @@ use safezone_rules::GroupKey;
 use super::left_out::LeftOut;
 use super::{Keys, Regrouping};
 use crate::message::RuleIndex;
-use crate::monitor::parts::rows::{KeyId, Rows};
+use crate::message::ledger::Sums;
+use crate::monitor::parts::rows::KeyId;
 use crate::monitor::parts::{Crowded, LastWord};
 use crate::monitor::scope::Scope;
 use crate::{Cut, Decision, Gaps, Now, Reason, SiteId, Tick, Workers};
@@ -203,10 +204,10 @@ pub(crate) trait Prover: Debug + Sync {
         true
     }
 
-    /// One site's sums in the cut of the round that it has just given, for the keys that are exact there.
-    fn part_of(&self, cut: &Arc<Cut>, site: SiteId, slots: &[Slot]) -> Rows;
+    /// One site's sums in the cut of the round that it has just given, of a key that is exact there.
+    fn part_of(&self, cut: &Arc<Cut>, site: SiteId, key: KeyId) -> Option<Sums>;
 
-    /// A key's name in [`Rows`].
+    /// A key's name in a [`LastWord`].
     fn id_of(&self, slot: Slot) -> KeyId;
 
     /// The number of a key that has an alert. There is always room for one.

@@ -13,10 +13,11 @@ use super::slices::StepWork;
 use super::watch::Basis;
 use super::watches::Mark;
 use super::{Cover, Monitor, Prover, lacks_sums};
+use crate::monitor::pages::Comeback;
 use crate::monitor::parts::LastWord;
 use crate::monitor::scope::Scope;
 use crate::timing::PROMISE_MS;
-use crate::{Caveat, Gap, GapKind, Gaps, Now, Reason, SiteId, TICK_MS, Tick};
+use crate::{Caveat, GapKind, Gaps, Now, Reason, SiteId, TICK_MS, Tick};
 
 impl<P: Prover + ?Sized> Monitor<P> {
     /// Whether its findings are put off, since sites are about to return that have left no last word. The leader has a
@@ -93,10 +94,8 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// A prover's word, with what the leader knows of how far that can be trusted.
     pub(super) fn appraised(&self, site: SiteId, word: LastWord, scope: &Scope) -> LastWord {
         let reach = self.rule().reach_ticks();
-        let is_old =
-            |gap: &Gap| !gap.is_growing && word.tick >= gap.through + self.subject.lease_ms / TICK_MS;
         let is_past_loss = scope.last_loss(site).is_some_and(|through| word.tick >= through + reach);
-        let has_returned = word.gaps.iter().all(is_old);
+        let has_returned = Comeback::of(self.rule(), &word.gaps, word.tick, self.absences.lease) == Comeback::Complete;
         LastWord { is_past_loss, has_returned, ..word }
     }
 
@@ -226,8 +225,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             recounter.as_ref()?.value_over(tick, (slot, prover.key(slot)), sites)
         };
         let rule = &**subject.names.rule();
-        let part_of =
-            |site| basis.cut.as_ref().map(|cut| prover.part_of(cut, site, &slots)).unwrap_or_default();
+        let part_of = |site, key| prover.part_of(basis.cut.as_ref()?, site, key);
         let mut lacks = absences.lacks((rule, scope, round.tick), &at_hand, &gaps, &part_of);
         (lacks.alone, lacks.count_over) = (alone, &count_over);
         for (slot, _) in round.findings.iter().filter(|_| rule.has_own_limits()) {

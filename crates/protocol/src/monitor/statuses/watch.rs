@@ -306,10 +306,7 @@ impl Watch {
         };
         let (mut for_status, mut for_page) =
             (values(if is_whole { Run::Whole } else { Run::Status }), values(Run::Page));
-        let may_be_across = is_void || matches!(finding, Finding::Across(_));
-        if !may_be_across || lacks.sites.is_empty() || self.alert.is_open() {
-            self.onset = None;
-        } else if basis.cut.is_some() {
+        if basis.cut.is_some() && self.onset.is_some() {
             // Only a cut has each site's part.
             for_page.has_worsened = for_page.have_others_worsened(&mut self.onset);
             for_status.has_worsened = for_page.has_worsened;
@@ -342,6 +339,11 @@ impl Watch {
             keeps_page: basis.keeps_page(&self.alert),
             is_barred,
         });
+        if !self.alert.has_explainers() {
+            self.onset = None;
+        } else if basis.cut.is_some() && self.onset.is_none() {
+            for_page.have_others_worsened(&mut self.onset);
+        }
         let is_kept_open = self.alert.page().is_some() && sides.status.ends && !sides.page.ends;
         let refusal = is_kept_open.then(|| holding_hole(&for_page)).flatten().map(Box::new);
         if !is_void && !for_status.has_no_site() {

@@ -231,7 +231,7 @@ impl Search {
         let own = |nth: usize| {
             sites[nth].sums.filter(|_| sites[nth].presence == Presence::Seen).unwrap_or_default()
         };
-        let part_of = |site: SiteId| Rows::from_iter([(0, own(site.index()))]);
+        let part_of = |site: SiteId, _| Some(own(site.index()).into_iter().collect());
         let inputs =
             scope.present.iter().map(|&site| Inputs { site, log: LogId::default(), span: None }).collect();
         let basis = Basis {

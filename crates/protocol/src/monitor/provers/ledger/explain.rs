@@ -10,7 +10,6 @@ use super::findings::has_records;
 use super::query::Answers;
 use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::parts::evidence::{Comparison, SumsBySite};
-use crate::monitor::parts::rows::Rows;
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::prover::{Slot, Source};
 use crate::{Cut, Decision, SiteId};
@@ -104,15 +103,10 @@ impl LedgerProver {
         Some(parts.len())
     }
 
-    /// One site's sums of these keys, in a cut whose parts are at hand.
-    pub(super) fn site_part(&self, cut: &Arc<Cut>, site: SiteId, slots: &[Slot]) -> Rows {
+    /// One site's sums of a key, in a cut whose parts are at hand.
+    pub(super) fn site_part(&self, cut: &Arc<Cut>, site: SiteId, id: KeyId) -> Option<Sums> {
         let answers = self.at_hand.answers_on(cut);
-        let slots = if self.at_hand.has(cut) { slots } else { &[] };
-        let row = |slot: &Slot| {
-            let id = self.named.id(*slot);
-            let sums = answers.map_or_else(|| self.row_at(site, id), |answers| answers.sums_at(site, id));
-            (id, sums.unwrap_or_else(|| Sums::from_elem(0, self.dims())))
-        };
-        slots.iter().map(row).collect()
+        let sums = || answers.map_or_else(|| self.row_at(site, id), |answers| answers.sums_at(site, id));
+        self.at_hand.has(cut).then(|| sums().unwrap_or_else(|| Sums::from_elem(0, self.dims())))
     }
 }

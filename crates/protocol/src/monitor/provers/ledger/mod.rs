@@ -68,7 +68,7 @@ use self::seats::Seats;
 use self::unsent::Unsent;
 use crate::message::ledger::{self, Bucket, Hashing};
 use crate::monitor::parts::LastWord;
-use crate::monitor::parts::rows::{KeyId, Rows};
+use crate::monitor::parts::rows::KeyId;
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::left_out::LeftOut;
 use crate::monitor::statuses::prover::{Need, Parts, Prover, Round, Slot, Wanted};
@@ -548,8 +548,8 @@ impl Prover for LedgerProver {
         self.panel.has(site)
     }
 
-    fn part_of(&self, cut: &Arc<Cut>, site: SiteId, slots: &[Slot]) -> Rows {
-        self.site_part(cut, site, slots)
+    fn part_of(&self, cut: &Arc<Cut>, site: SiteId, key: KeyId) -> Option<ledger::Sums> {
+        self.site_part(cut, site, key)
     }
 
     fn id_of(&self, slot: Slot) -> KeyId {

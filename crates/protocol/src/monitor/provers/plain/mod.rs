@@ -16,7 +16,8 @@ pub(crate) use self::proof::Proof;
 use super::cut::PendingCut;
 use crate::message::{Goal, RuleIndex};
 use crate::monitor::parts::LastWord;
-use crate::monitor::parts::rows::{KeyId, Rows};
+use crate::message::ledger::Sums;
+use crate::monitor::parts::rows::KeyId;
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::prover::{Finding, Need, Parts, Prover, Round, Slot, Source, Wanted};
 use crate::monitor::statuses::{Keys, Monitor, Regrouping};
@@ -335,8 +336,8 @@ impl Prover for PlainProver {
         self.heard.words(rows)
     }
 
-    fn part_of(&self, _: &Arc<Cut>, site: SiteId, _: &[Slot]) -> Rows {
-        self.cut.iter().filter_map(|cut| Some((KEY_ID, &cut.parts.get(&site)?.sample.sums))).collect()
+    fn part_of(&self, _: &Arc<Cut>, site: SiteId, _: KeyId) -> Option<Sums> {
+        Some(Sums::from_slice(&self.cut.as_ref()?.parts.get(&site)?.sample.sums))
     }
 
     fn id_of(&self, _: Slot) -> KeyId {
