@@ -80,10 +80,12 @@ impl fmt::Display for Score {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         use Mark::*;
         write!(f, "by the whole truth (and in how many runs):")?;
-        [Incident, Hidden, False, Missed, Joined, Late, Repeated, Early, Stuck, Held].iter().try_for_each(|mark| {
-            let [count, runs] = [&self.counts, &self.runs].map(|it| it.get(mark).unwrap_or(&0));
-            write!(f, " {mark:?} {count} ({runs})")
-        })
+        [Incident, Hidden, False, Missed, Joined, Late, Repeated, Early, Stuck, Held].iter().try_for_each(
+            |mark| {
+                let [count, runs] = [&self.counts, &self.runs].map(|it| it.get(mark).unwrap_or(&0));
+                write!(f, " {mark:?} {count} ({runs})")
+            },
+        )
     }
 }
 

@@ -34,7 +34,7 @@ impl Leader {
             if let Some(Keyed { monitor, .. }) = monitored.keyed_mut()
                 && let Some(copy) = copies.remove(&monitor.heading().id)
             {
-                monitor.adopt(copy);
+                monitor.adopt(copy, |site| self.sites.last_log(site).unwrap_or_default());
                 self.feeders.log_ms = Some(now.steady_ms + PROMISE_MS);
             }
         }

@@ -77,8 +77,11 @@ impl Leader {
             known.contains(&monitor.names().digest())
                 || ((scope.members.is_empty() || has_seen_all()) && is_stored(it))
         };
-        let is_known =
-            |it: &Monitored| it.monitor().summary().is_some_and(|it| !it.has_unknown_alerts) && is_stored(it);
+        // Receivers close every old page once the review is done, so each crossing must have its new one by then.
+        let is_known = |it: &Monitored| {
+            let has_paged_all = !it.monitor().has_unpaged_crossing();
+            it.monitor().summary().is_some_and(|it| !it.has_unknown_alerts) && has_paged_all && is_stored(it)
+        };
         let all = || deciding(&self.running).iter().flat_map(|running| &running.monitored);
         let judged = BTreeSet::from_iter(all().filter(is_judged).map(|it| it.monitor().names().digest()));
         let is_done = judged.len() == all().count() && all().all(is_known) && self.sites.is_store_witnessed();

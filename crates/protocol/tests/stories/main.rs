@@ -31,6 +31,7 @@ mod listed_values;
 mod lookups;
 mod lost_memory;
 mod lost_store;
+mod lost_with_the_leader;
 mod mass_changes;
 mod message_sizes;
 mod mirrors;

@@ -1,6 +1,6 @@
 //! A site that has been back for a lease, and has lost nothing, speaks for itself.
 
-use safezone_protocol::{Gap, Gaps};
+use safezone_protocol::{Caveat, Gap, Gaps, Review};
 
 use crate::absences::staged;
 use crate::floods::junk;
@@ -70,7 +70,10 @@ fn the_same_formula_pages_alike_for_a_site_that_returns_failing() {
 fn a_site_that_returns_well_is_stretched_over_its_hole_and_pages_nobody() {
     for config in ["mean(x)", "sum(x) / count()"].into_iter().flat_map(|it| rules(it, "above = 0.05")) {
         let mut stage = staged(&config, [0; 3]);
-        [[30_000, 0], [5_000, 600], [5_000, 600]].into_iter().zip(0..).for_each(|(it, site)| set(&mut stage, site, it));
+        [[30_000, 0], [5_000, 600], [5_000, 600]]
+            .into_iter()
+            .zip(0..)
+            .for_each(|(it, site)| set(&mut stage, site, it));
         be_down(&mut stage, 0, [60.0, 160.0], [20_000, 0]);
         stage.run(12_000);
         [1, 2].into_iter().for_each(|site| set(&mut stage, site, [5_000, 950]));
@@ -168,4 +171,48 @@ fn restarts_of_every_site_hold_back_only_a_crossing_that_their_holes_account_for
         assert_eq!(stage.answer_for("acme"), Some("FIRING"));
         assert_eq!(told(&stage), pages, "{errors}");
     }
+}
+
+/// Its log has only the last minute, and the checkpoint had the rest of the window.
+#[test]
+fn a_site_that_has_lost_its_checkpoint_is_not_back_and_its_page_goes_on() {
+    for config in rules("sum(x)", "above = 100") {
+        for is_leader_lost_too in [false, true] {
+            let mut stage = staged(&config.replace("'5m'", "'1h'"), [0; 3]);
+            set(&mut stage, 0, [200, 200]);
+            stage.run_to(60.0);
+            stage.stop(0);
+            if is_leader_lost_too {
+                stage.restore(stage.back_up());
+            } else {
+                stage.run(12_000);
+            }
+            stage.gaps[0] = Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(0.0));
+            set(&mut stage, 0, [6, 6]);
+            stage.restart(0);
+            stage.run(30_000);
+            assert_eq!(told(&stage), ["firing"], "{is_leader_lost_too} {config}");
+        }
+    }
+}
+
+/// Site 1 restarts just before the restore, so for a lease it explains the crossing.
+#[test]
+fn the_review_after_a_restore_is_not_done_while_a_crossing_has_no_new_page() {
+    let mut stage = staged(&rules("mean(x)", "above = 0.2")[1], [0; 3]);
+    let backup = stage.back_up();
+    set(&mut stage, 0, [1_000, 1_000]);
+    stage.run_to(40.0);
+    stage.restore(stage.back_up());
+    be_down(&mut stage, 1, [50.0, 51.0], [1_000, 0]);
+    stage.restore(backup);
+    stage.changes.clear();
+    let is_done = |stage: &Stage| stage.back_up().lineage.generation.review == Review::Done;
+    stage.run(3_000);
+    while told(&stage).is_empty() {
+        assert!(!is_done(&stage));
+        stage.run(100);
+    }
+    stage.run(3_000);
+    assert!(is_done(&stage));
 }

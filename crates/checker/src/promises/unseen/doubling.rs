@@ -26,7 +26,8 @@ impl Values<'_> {
         let sites = || self.sites(look.run).in_doubt(look).map(|site| (site, site.held(look)));
         // One that speaks for itself again counts among those that lack nothing.
         let is_lacking = |site: &Site, held: &Held| lacks_now(held) && !self.is_back(site, *held, look).may;
-        let surely = sites().filter(|(site, all)| all.iter().all(|it| is_lacking(site, it))).map(|it| it.0.number);
+        let surely =
+            sites().filter(|(site, all)| all.iter().all(|it| is_lacking(site, it))).map(|it| it.0.number);
         let perhaps = sites().filter(|(_, all)| all.iter().any(lacks)).map(|it| it.0.number);
         [surely.collect(), perhaps.collect()]
     }

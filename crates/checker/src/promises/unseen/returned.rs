@@ -46,7 +46,8 @@ impl Values<'_> {
 
     /// Whether a site has been back for a lease, so that it explains nothing.
     pub(super) fn is_back(&self, site: &Site, held: Held, look: &Look) -> Odds {
-        let all = Vec::from_iter(self.holes_of(site, held, look).iter().map(|it| self.are_over(it, look.tick)));
+        let all =
+            Vec::from_iter(self.holes_of(site, held, look).iter().map(|it| self.are_over(it, look.tick)));
         Odds { may: all.iter().any(|it| it.may), must: !all.is_empty() && all.iter().all(|it| it.must) }
     }
 
@@ -68,7 +69,8 @@ impl Values<'_> {
             let (back, thin) = (self.are_over(holes, look.tick), self.lacks_a_window(&had));
             let keeps = self.keeps_its_word(alert, holes, &had, look.tick);
             // A page ends if the value is back either way, so no word keeps it open against records that say enough.
-            let is_outvoted = lean == Lean::NotBack && !thin.may && self.say_enough(alert, look, departure, own, had[0]);
+            let is_outvoted =
+                lean == Lean::NotBack && !thin.may && self.say_enough(alert, look, departure, own, had[0]);
             filling.by_word |= !back.must || (keeps.may || left.may) && !is_outvoted;
             if back.may && (!keeps.must || is_for_an_end || self.may_lack_word(alert, departure, look)) {
                 let weights = Vec::from_iter(had.iter().map(|part| 1.0 / part.max(f64::MIN_POSITIVE)));
@@ -94,10 +96,13 @@ impl Values<'_> {
     fn keeps_its_word(&self, alert: &Alert, holes: &[Hole], had: &[f64], tick: u64) -> Odds {
         let (rule, ended) = (self.case.oracle.rule, holes.iter().map(|it| it.ticks.end).max().unwrap_or(0));
         let (most, thin) = (had.iter().map(|part| 1.0 - part).fold(0.0, f64::max), self.lacks_a_window(had));
-        let (until, applies) =
-            (ended.saturating_add(rule.unseen_for_ticks()), self.is_low_total(alert, tick) || compares_windows(rule));
+        let (until, applies) = (
+            ended.saturating_add(rule.unseen_for_ticks()),
+            self.is_low_total(alert, tick) || compares_windows(rule),
+        );
         Odds {
-            may: (applies || rule.key_limits.forget_after_ticks > 0) && (thin.may || most > 0.99 * LONG && tick <= until),
+            may: (applies || rule.key_limits.forget_after_ticks > 0)
+                && (thin.may || most > 0.99 * LONG && tick <= until),
             must: applies && (thin.must || most > 1.01 * LONG && tick + 2 < until),
         }
     }
@@ -115,7 +120,8 @@ impl Values<'_> {
             let limits = self.case.oracle.rule_at(alert.key, look.tick).map(|it| it.condition.limit);
             Truth::at(&lax, own).value.zip(limits).is_some_and(|(value, limit)| !limit.is_across(value))
         };
-        records >= i128::from(condition.min_records.max(1)) || is_back() && (records >= ENOUGH_RECORDS || were_due())
+        records >= i128::from(condition.min_records.max(1))
+            || is_back() && (records >= ENOUGH_RECORDS || were_due())
     }
 }
 
@@ -131,7 +137,8 @@ fn compares_windows(rule: &Rule) -> bool {
     }
     let read = |formula: &Expr| -> Vec<Window> {
         let sums = parts(formula).into_iter();
-        sums.filter_map(|it| if let Expr::Total(nth) = it { Some(rule.windows[*nth]) } else { None }).collect()
+        sums.filter_map(|it| if let Expr::Total(nth) = it { Some(rule.windows[*nth]) } else { None })
+            .collect()
     };
     let Statistic::Totals { formula, .. } = &rule.condition.statistic else { return false };
     parts(formula).into_iter().any(|part| match part {

@@ -109,9 +109,17 @@ fn a_site_that_returns_failing_pages_after_a_lease_however_its_rule_is_written()
     let flows = Vec::from_iter(others.chain(own));
     let episodes = [episode(50_000, 60_000, Fault::Kill(Target::Site(0), Disk::Intact)), end_at(150)];
     for value in ["sum(status >= 500) / count()", "mean(status >= 500)"] {
-        let plan = plan_of(&format!("value = '{value}', above = 0.04, window = '1m'"), BY[0], flows.clone(), &episodes);
+        let plan = plan_of(
+            &format!("value = '{value}', above = 0.04, window = '1m'"),
+            BY[0],
+            flows.clone(),
+            &episodes,
+        );
         let record = sound(&Plan { shippers: Some(crate::sim::Shippers::Nameless), ..plan });
-        assert!(record.pages.iter().flatten().next().is_some_and(|it| it.at_ms < record.from_ms + 92_000), "{value}");
+        assert!(
+            record.pages.iter().flatten().next().is_some_and(|it| it.at_ms < record.from_ms + 92_000),
+            "{value}"
+        );
     }
 }
 

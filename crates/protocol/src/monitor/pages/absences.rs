@@ -12,7 +12,7 @@ use crate::message::ledger::Sums;
 use crate::monitor::parts::alone::{Alone, CountOver};
 use crate::monitor::parts::evidence::fires_on_silence;
 use crate::monitor::parts::rows::KeyId;
-use crate::monitor::parts::{LastWord, memory_ticks};
+use crate::monitor::parts::{LastWord, Origin, memory_ticks};
 use crate::monitor::scope::Scope;
 use crate::store::{JudgedWithout, Lack};
 use crate::{Caveat, Gap, GapKind, Gaps, Part, Reason, SiteId, Tick};
@@ -103,6 +103,11 @@ impl Absent<'_> {
             Run::Status => !self.is_excused && self.weights(run, false).iter().any(|it| *it > 0.0),
             Run::Whole => false,
         }
+    }
+
+    /// See [`Origin::Store`].
+    pub fn has_stored_word(&self) -> bool {
+        self.word.is_some_and(|it| it.origin == Origin::Store)
     }
 
     pub fn is_unseen_in(&self, run: Run) -> bool {
@@ -276,7 +281,8 @@ impl Absences {
         JudgedWithout::retain(&mut self.judged_without, |site| self.by_site.contains_key(site));
         let needs_word = |site: SiteId| {
             let has_returned = |it: &Gaps| Comeback::of(rule, it, tick, self.lease) == Comeback::Complete;
-            is_missing(site) || gaps.get(&site).is_some_and(|it| !has_returned(it) || are_long(rule, it, tick))
+            is_missing(site)
+                || gaps.get(&site).is_some_and(|it| !has_returned(it) || are_long(rule, it, tick))
         };
         // A site that is back may leave again before it has sent any sums.
         self.words.retain(rule, tick, |site, word| {
@@ -376,8 +382,9 @@ fn weights(rule: &Rule, tick: Tick, holes: Option<&Gaps>, since: Tick) -> [[Vec<
 fn young(rule: &Rule, tick: Tick, at_hand: &[SiteId], gaps: &BTreeMap<SiteId, Gaps>) -> Option<Young> {
     let (mut uncovered, mut brief) = (vec![0.0; rule.windows.len()], 0);
     let (mut tilted, mut lacks_metric) = (Vec::new(), vec![false; rule.windows.len()]);
-    for (site, gaps) in
-        gaps.iter().filter(|(site, it)| at_hand.binary_search(site).is_ok() && it.iter().any(Gap::is_of_youth))
+    for (site, gaps) in gaps
+        .iter()
+        .filter(|(site, it)| at_hand.binary_search(site).is_ok() && it.iter().any(Gap::is_of_youth))
     {
         let gaps = Gaps::from_iter(gaps.iter().filter(|gap| gap.is_of_youth()).cloned());
         for (metric, through) in gaps.iter().filter_map(|gap| Some((gap.cause.metric()?, gap.through))) {

@@ -28,7 +28,8 @@ impl Comeback {
     /// That of a site at hand which has these gaps.
     pub(in crate::monitor) fn of(rule: &Rule, gaps: &Gaps, tick: Tick, lease: u64) -> Self {
         let holes = gaps.holes();
-        let is_lost = |it: &Gap| it.cause.kind() == GapKind::Unseen && it.through.0 >= rule.span_at(tick.0).start;
+        let is_lost =
+            |it: &Gap| it.cause.kind() == GapKind::Unseen && it.through.0 >= rule.span_at(tick.0).start;
         let ended = holes.iter().map(|it| it.through).max().unwrap_or_default();
         let is_long = |window: &Window| holes.uncovered(*window, tick).refused > LONG;
         let is_early = || tick < ended + rule.unseen_for_ticks() && rule.windows.iter().any(is_long);
@@ -47,7 +48,9 @@ impl Comeback {
 /// Whether holes have left too little of some window to be stretched. After a lease, that can only be one with an offset.
 pub(super) fn lacks_a_window(rule: &Rule, holes: &Gaps, tick: Tick, lease: u64) -> bool {
     let covered = |it: &Window| (1.0 - holes.uncovered(*it, tick).refused) * it.ticks as f64;
-    rule.windows.iter().any(|it| it.offset_ticks > 0 && covered(it) < (lease as f64).min(LONG * it.ticks as f64))
+    rule.windows
+        .iter()
+        .any(|it| it.offset_ticks > 0 && covered(it) < (lease as f64).min(LONG * it.ticks as f64))
 }
 
 /// Whether holes are long, or may be so as they reach a later window. A last word is dropped if they are not.

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use safezone_rules::Rule;
 
 use super::comeback::say_too_little;
-use crate::monitor::parts::LastWord;
 use crate::monitor::parts::rows::{KeyId, Rows, add_scaled, is_negative, stretch};
+use crate::monitor::parts::{LastWord, Origin};
 use crate::sums::{add_up, difference};
-use crate::{Caveat, SiteId, Tick};
+use crate::{Caveat, Gap, Gaps, SiteId, Tick};
 
 /// The last words of one monitor's sites.
 #[derive(Clone, Debug, Default)]
@@ -34,8 +34,16 @@ impl LastWords {
         self.by_site.iter().map(|(site, (word, since))| (*site, word, *since))
     }
 
-    /// Makes a site's last word count from `since` on.
+    /// Makes a site's last word count from `since` on. A mirror's is recalled, since its site may have left long ago.
     pub fn add(&mut self, rule: &Rule, site: SiteId, word: LastWord, since: Tick) {
+        if word.origin != Origin::Mirror {
+            self.insert(rule, site, word, since);
+        } else if self.recalled.get(&site).is_none_or(|stored| stored.tick <= word.tick) {
+            self.recall(site, word);
+        }
+    }
+
+    fn insert(&mut self, rule: &Rule, site: SiteId, word: LastWord, since: Tick) {
         if let Some(word) = self.filled(rule, site, word) {
             self.by_site.insert(site, (word, since));
             self.has_news = true;
@@ -62,10 +70,27 @@ impl LastWords {
 
     /// A site's sums have been lacking `since`, so what was recalled of it is its last word.
     pub(super) fn use_recalled(&mut self, rule: &Rule, site: SiteId, since: Tick) {
-        if let Some(word) = self.recalled.remove(&site) {
+        let left = self.of(site).map(|(_, since)| since);
+        if let Some(word) =
+            self.recalled.remove(&site).filter(|it| it.origin != Origin::Mirror || Some(it.tick) > left)
+        {
             let since = since.max(word.tick + 1);
-            self.add(rule, site, word, since);
+            self.insert(rule, site, word, since);
         }
+    }
+
+    /// A log that is short although its site has had the rule's whole window, as after a damaged checkpoint, is a loss.
+    pub fn with_losses(&self, mut gaps: BTreeMap<SiteId, Gaps>) -> BTreeMap<SiteId, Gaps> {
+        let as_loss = |gap: &Gap| match gap.cause {
+            Caveat::ShortLog => Gap { cause: Caveat::LostInput, ..gap.clone() },
+            _ => gap.clone(),
+        };
+        for (site, gaps) in gaps.iter_mut().filter(|(_, gaps)| gaps.has(&Caveat::ShortLog)) {
+            if self.of(*site).map(|it| it.0).or(self.recalled.get(site)).is_some_and(|it| it.had_whole_past) {
+                *gaps = gaps.iter().map(as_loss).collect();
+            }
+        }
+        gaps
     }
 
     /// A word with its own gaps filled by the site's older word, or else stretched over them. `None` if it says less than that.
@@ -77,6 +102,7 @@ impl LastWords {
         if word.gaps.has(&Caveat::Filling) || old.is_some_and(says_less) {
             return None;
         }
+        word.had_whole_past |= old.is_some_and(|it| it.had_whole_past);
         if word.is_of_some_keys {
             self.add_unasked_keys(site, &mut word);
         }

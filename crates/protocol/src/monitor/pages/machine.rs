@@ -317,27 +317,32 @@ impl Track {
     }
 }
 
+/// A release does not check these. The next leader would load the same state, so one key could stop every coordinator in turn.
 fn assert_invariants(before: Option<Incident>, track: &Track, evidence: Evidence<'_>, sides: Sides) {
     let (Track { incident, opening, verdicts, .. }, is_cut) = (track, evidence.grade == Grade::Cut);
     let start = |incident: Option<Incident>| incident.map(|it| (it.id, it.started_at_unix_ms));
-    assert!(is_cut || *incident == before, "only a cut changes an incident");
+    debug_assert!(is_cut || *incident == before, "only a cut changes an incident");
     if start(*incident) != start(before) {
         let side = if incident.is_some() { Level::Across } else { Level::Back };
-        assert_eq!(sides.seen, Some(side), "an incident opens and ends on a cut whose value is on that side");
-        assert!(
+        debug_assert_eq!(
+            sides.seen,
+            Some(side),
+            "an incident opens and ends on a cut whose value is on that side"
+        );
+        debug_assert!(
             incident.is_none() || before.is_none_or(|it| it.phase == Phase::Held),
             "only a held incident is replaced"
         );
     }
-    assert!(opening.is_none() || track.phase() != Some(Phase::Open), "an open incident waits to open");
+    debug_assert!(opening.is_none() || track.phase() != Some(Phase::Open), "an open incident waits to open");
     let Found::Sums(values) = evidence.found else { return };
     if !values.lacks_anything() && evidence.grade != Grade::Void && evidence.may_end {
-        assert_eq!(
+        debug_assert_eq!(
             sides.ends,
             sides.seen == Some(Level::Back),
             "with every site seen, this is the plain rule"
         );
-        assert!(
+        debug_assert!(
             verdicts.takers.is_empty() && verdicts.explainers.is_empty(),
             "a site that is seen has a verdict"
         );

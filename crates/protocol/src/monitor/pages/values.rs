@@ -116,7 +116,8 @@ impl<'a> Values<'a> {
         let parts = except.iter().filter_map(|site| self.lacks.part(*site, self.key));
         let mut sums = parts.fold(self.sums.to_vec(), |sums, part| difference(&sums, &part));
         if self.rule.is_distinct() && sums != self.sums {
-            let others = self.lacks.at_hand.iter().copied().filter(|it| !except.contains(it) && !self.is_crowded(*it));
+            let others =
+                self.lacks.at_hand.iter().copied().filter(|it| !except.contains(it) && !self.is_crowded(*it));
             recount(&mut sums, self.sums, (self.lacks.count_over)(self.key, &Vec::from_iter(others)));
         }
         sums
@@ -148,7 +149,9 @@ impl<'a> Values<'a> {
                 Word::Floor(floor) => self.rule.condition.key_zones().map_or(0.0, |it| -floor / it.unit()),
             };
             let expected = had * (1.0 - absent.weights(self.run, false)[0]);
-            self.lacks.part(absent.site, self.key).is_some_and(|own| !say_too_little(self.rule, &own, expected))
+            self.lacks
+                .part(absent.site, self.key)
+                .is_some_and(|own| !say_too_little(self.rule, &own, expected))
         };
         word.is_none_or(|word| prefer == Prefer::Records && !absent.lacks_a_window && says_enough(word))
     }
@@ -199,7 +202,9 @@ impl<'a> Values<'a> {
         }
         let is_low = !self.words().is_empty() && fires_on_silence(self.rule);
         let (others, mut total) = (OnceCell::new(), Total::of(sums));
-        for (absent, word) in self.words().iter().chain(&kept).filter(|(it, _)| !is_in(except, it) && !speaks(it)) {
+        for (absent, word) in
+            self.words().iter().chain(&kept).filter(|(it, _)| !is_in(except, it) && !speaks(it))
+        {
             // Rule 4.
             let has_run_out = absent.has_run_out && (is_low || !self.has_left_during(absent, track));
             let weights = absent.weights(self.run, has_run_out);
@@ -261,7 +266,12 @@ impl<'a> Values<'a> {
         }
         let corner = |nth: usize| {
             let (mut corner, times) = (sums.to_vec(), self.lacks.most_stretch * dims as f64);
-            add_scaled(self.rule, &mut corner, self.sums, (0..dims).map(|it| if it == nth { times } else { 0.0 }));
+            add_scaled(
+                self.rule,
+                &mut corner,
+                self.sums,
+                (0..dims).map(|it| if it == nth { times } else { 0.0 }),
+            );
             corner
         };
         let (level, mut corners) = (self.level(sums, track), (0..dims).map(corner).chain([sums.to_vec()]));
@@ -409,7 +419,9 @@ impl<'a> Values<'a> {
     }
 
     pub fn has_word(&self, site: SiteId) -> bool {
-        !self.is_crowded(site) && self.get(site).and_then(|it| self.words_of(it).next()).is_some()
+        let is_stale = |it: &Absent<'_>, word| matches!(word, Word::Floor(0.0..)) && it.has_stored_word();
+        !self.is_crowded(site)
+            && self.get(site).is_some_and(|it| self.words_of(it).any(|word| !is_stale(it, word)))
     }
 
     pub fn is_unseen_without_a_word(&self, site: SiteId) -> bool {
@@ -459,7 +471,9 @@ impl<'a> Values<'a> {
         let may_be_theirs = LazyCell::new(|| !self.rule.only_counts() || self.may_come_nearer(|_| true));
         let may_explain = move |it: &&'a Absent<'a>| {
             let is_first = is_retaken || it.serial > self.met;
-            let may_have_had_it = it.word.is_none_or(|word| word.may_lack_keys || it.is_of_another_rule);
+            let may_have_had_it = it
+                .word
+                .is_none_or(|word| word.may_lack_keys || it.is_of_another_rule || it.has_stored_word());
             // A proof that had a site's records says nothing of the others without them.
             let is_draining = !it.is_missing && fires_on_silence(self.rule);
             (is_first || is_draining)

@@ -142,7 +142,8 @@ pub(in crate::monitor) fn compares_windows(rule: &Rule) -> bool {
             Expr::Unary(_, inner) => windows(rule, inner),
             Expr::Binary(function, left, right) => {
                 let sides = [windows(rule, left)?, windows(rule, right)?];
-                let is_apart = matches!(function, Binary::Min | Binary::Max) || sides.iter().any(Vec::is_empty);
+                let is_apart =
+                    matches!(function, Binary::Min | Binary::Max) || sides.iter().any(Vec::is_empty);
                 Some(sides.concat()).filter(|all| is_apart || all.iter().all(|it| *it == all[0]))
             }
         }
@@ -164,7 +165,8 @@ mod tests {
             ("sum(x) / count()", false),
             ("min(sum(x)[1m] / count()[1m], sum(x)[5m] / count()[5m]) / 0.001", false),
         ] {
-            let rule = format!("fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = '{value}'\nabove = 2");
+            let rule =
+                format!("fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = '{value}'\nabove = 2");
             assert_eq!(compares_windows(&RuleSet::parse(&rule).unwrap().rules()[0]), compares, "{value}");
         }
     }

@@ -11,11 +11,26 @@ pub(in crate::monitor) fn memory_ticks(rule: &Rule) -> u64 {
     rule.span_ticks().max(rule.unseen_for_ticks()) + rule.key_limits.forget_after_ticks
 }
 
+/// How a leader came by a last word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Origin {
+    #[default]
+    Heard,
+    /// The last leader heard it, and passed it on at once.
+    Mirror,
+    /// It was stored some seconds before its site left. Sites lend floors as those are needed, so it may lack the one that
+    /// kept a key calm. Its floors and omissions do not show that the other sites were calm without it.
+    Store,
+}
+
 /// The last that a prover had of one site.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LastWord {
     pub tick: Tick,
     pub log: LogId,
+    pub origin: Origin,
+    /// Whether its site's log has covered the rule's windows. If that is short afterward, the site has lost sums.
+    pub had_whole_past: bool,
     /// What those sums already lacked.
     pub gaps: Gaps,
     pub sums: Rows,

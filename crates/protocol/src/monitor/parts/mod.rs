@@ -6,8 +6,8 @@ mod last_word;
 pub(super) mod rows;
 
 pub use self::evidence::may_fire_on_silence;
-pub(crate) use self::last_word::LastWord;
 pub(super) use self::last_word::memory_ticks;
+pub(crate) use self::last_word::{LastWord, Origin};
 use crate::SiteId;
 
 /// The sites that may have left a key's records out for lack of room.

@@ -312,6 +312,11 @@ impl Alert {
         self.tracks().iter().any(|track| !track.verdicts.explainers.is_empty())
     }
 
+    /// Whether its seen value is across, and it has no open page.
+    pub fn is_unpaged(&self) -> bool {
+        self.page.verdicts.unconfirmed_since.is_some()
+    }
+
     /// Whether unseen sites had kept its crossing from paging for a lease by this tick.
     pub fn is_unconfirmed_at(&self, tick: Tick) -> bool {
         self.page.is_unconfirmed_at(tick, self.waits)

@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Monitor, Prover};
 use crate::monitor::parts::rows::{Rows, add_scaled};
-use crate::monitor::parts::{LastWord, may_fire_on_silence};
+use crate::monitor::parts::{LastWord, Origin, may_fire_on_silence};
 use crate::monitor::scope::Scope;
 use crate::store::generation::scope_digest;
 use crate::timing::ABSENCE_TICKS;
-use crate::{Gaps, LogId, Now, SiteId, Tick};
+use crate::{LogId, Now, SiteId, Tick};
 
 /// What all rules together may take in the store. A site takes about 20 bytes, or as many for each key.
 const STORED_BYTES: usize = 256 << 10;
@@ -70,6 +70,8 @@ enum Entry {
     Names(SiteId, Vec<Vec<u8>>),
     /// The same for a site that was at hand.
     NamesAtHand(SiteId, Vec<Vec<u8>>),
+    /// The sites whose words [lack a whole past](LastWord::had_whole_past), and those whose words are [of the store](Origin::Store).
+    Doubts(Vec<SiteId>, Vec<SiteId>),
 }
 
 impl Entry {
@@ -114,23 +116,18 @@ impl Word {
     fn recall(&self, details: &Details, tick: Tick, log: LogId) -> LastWord {
         let Self { age, sums, totals, totals_after, may_lack_keys, .. } = self.clone();
         let Details { floors, earlier, .. } = details.clone();
-        let (tick, gaps) = (tick - age, Gaps::default());
+        let tick = tick - age;
         let totals_tick = Tick(tick.0.saturating_add(totals_after));
         LastWord {
-            all_sites: Rows::default(),
-            nameless_debts: None,
-            is_past_loss: false,
-            has_returned: false,
             tick,
             log,
-            gaps,
             sums,
             totals,
             totals_tick,
             may_lack_keys,
             floors,
             earlier,
-            is_of_some_keys: false,
+            ..LastWord::default()
         }
     }
 }
@@ -168,7 +165,8 @@ impl LastSums {
         let entries =
             self.entries.iter().flat_map(|(digest, entries)| entries.iter().map(move |it| (digest, it)));
         let mut encoded = Vec::from_iter(entries.filter_map(|it| {
-            let is_spare = matches!(it.1, Entry::NamesAtHand(..));
+            // A coordinator stops reading at an entry that its release does not know.
+            let is_spare = (matches!(it.1, Entry::Doubts(..)), matches!(it.1, Entry::NamesAtHand(..)));
             Some((
                 (is_spare, !self.first.contains(it.0), !matches!(it.1, Entry::Absent(..))),
                 postcard::to_allocvec(&it).ok()?,
@@ -260,7 +258,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
 
     /// Whether what the store has is outdated, since this was last asked.
     pub fn take_news_of_sums(&mut self) -> bool {
-        std::mem::take(&mut self.absences.words.has_news)
+        std::mem::take(&mut self.absences.words.has_news) | self.prover.take_news_of_words()
     }
 
     /// Adds what it knows to `all`, which must have its names by now.
@@ -288,6 +286,14 @@ impl<P: Prover + ?Sized> Monitor<P> {
             Some((site, words.filled(rule, site, self.appraised(site, word, scope))?))
         });
         let by_site = BTreeMap::from_iter(recalled.chain(newest));
+        let those = |test: fn(&LastWord) -> bool| {
+            let all = words
+                .iter()
+                .map(|(site, word, _)| (site, word))
+                .chain(by_site.iter().map(|(site, word)| (*site, word)));
+            all.filter(|(_, word)| test(word)).map(|(site, _)| site).collect()
+        };
+        entries.push(Entry::Doubts(those(|it| !it.had_whole_past), those(|it| it.origin == Origin::Store)));
         all.rows_at_hand += by_site.values().map(rows_in).sum::<usize>();
         entries
             .push(Entry::Windows(self.digest_of_records(), rule.windows.iter().map(|it| it.ticks).collect()));
@@ -300,20 +306,29 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Goes on from what was known of its sums before it started. `log_of` gives the log that a site last had.
     pub fn recall_last_sums(&mut self, now: Now, all: &LastSums, log_of: impl Fn(SiteId) -> LogId) {
         let (rule, (entries, lengths)) = (self.rule().clone(), self.entries_in(all).unwrap_or_default());
-        let recall = |word: &Word, details, tick| {
-            let last = word.recall(details, tick, log_of(word.site));
+        let doubts = entries
+            .iter()
+            .find_map(|it| if let Entry::Doubts(young, old) = it { Some((young, old)) } else { None });
+        let recall = |word: &Word, details, tick, is_old: bool| {
+            let mut last = word.recall(details, tick, log_of(word.site));
+            last.had_whole_past =
+                lengths.is_none() && doubts.is_some_and(|(young, _)| !young.contains(&word.site));
+            if is_old || doubts.is_some_and(|(_, old)| old.contains(&word.site)) {
+                last.origin = Origin::Store;
+            }
             if let Some(lengths) = lengths { last.stretched_from(lengths, &rule) } else { last }
         };
         for entry in entries {
             match entry {
                 Entry::Absent(since, both) => {
                     let (since, (word, details)) = ((*since).min(now.tick()), &**both);
-                    let last = recall(word, details, since);
+                    let last = recall(word, details, since, false);
                     self.absences.words.add(self.subject.names.rule(), word.site, last, since);
                 }
                 Entry::Small(..)
                 | Entry::Names(..)
                 | Entry::NamesAtHand(..)
+                | Entry::Doubts(..)
                 | Entry::Windows(..)
                 | Entry::NeverHeard(..)
                 | Entry::BareAbsent(..)
@@ -322,7 +337,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 Entry::AtHand(tick, _) if now.tick().0.abs_diff(tick.0) >= ABSENCE_TICKS => {}
                 Entry::AtHand(tick, words) => {
                     for (word, details) in words {
-                        let last = recall(word, details, (*tick).min(now.tick()));
+                        let last = recall(word, details, (*tick).min(now.tick()), *tick != now.tick());
                         self.absences.words.recall(word.site, last);
                     }
                 }

@@ -199,6 +199,11 @@ pub(crate) trait Prover: Debug + Sync {
     /// What those words would be for the sites at hand, if they have no more than so many rows of sums together.
     fn newest_words(&self, rows: usize) -> Vec<(SiteId, LastWord)>;
 
+    /// Whether the store should have those at once, since this was last asked.
+    fn take_news_of_words(&mut self) -> bool {
+        false
+    }
+
     /// Whether it would have a last word of a site that is in its latest round.
     fn has_sums_of(&self, _site: SiteId) -> bool {
         true

@@ -95,8 +95,9 @@ impl<P: Prover + ?Sized> Monitor<P> {
     pub(super) fn appraised(&self, site: SiteId, word: LastWord, scope: &Scope) -> LastWord {
         let reach = self.rule().reach_ticks();
         let is_past_loss = scope.last_loss(site).is_some_and(|through| word.tick >= through + reach);
-        let has_returned = Comeback::of(self.rule(), &word.gaps, word.tick, self.absences.lease) == Comeback::Complete;
-        LastWord { is_past_loss, has_returned, ..word }
+        let has_returned =
+            Comeback::of(self.rule(), &word.gaps, word.tick, self.absences.lease) == Comeback::Complete;
+        LastWord { is_past_loss, has_returned, had_whole_past: !word.gaps.has(&Caveat::ShortLog), ..word }
     }
 
     /// Takes in all of a round but its findings, which it gives to be judged.
@@ -165,7 +166,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 _ => self.latest = Some(basis.clone()),
             }
         }
-        self.follow_absences(&round, &basis, scope, (&at_hand, &gaps));
+        self.follow_absences(&round, &basis, scope, (&at_hand, &self.absences.words.with_losses(gaps)));
         let has_met_all = round.is_of_all_keys && !is_void && !scope.present.is_empty();
         self.keys.begin(&mut round, &basis, has_met_all.then_some(self.absences.serial));
         StepWork::judging(round, basis)
@@ -215,6 +216,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
     /// Has the alerts take in a round's findings, with the last words of the sites that those lack.
     pub(super) fn judge(&mut self, round: &mut Round, basis: &Basis, scope: &Scope) {
         let (at_hand, gaps) = self.attendance(round, scope);
+        let gaps = self.absences.words.with_losses(gaps);
         let slots = Vec::from_iter(round.findings.iter().map(|(slot, _)| *slot));
         let alone = self.parts_alone(&slots);
         let Self { subject, keys, prover, absences, recounter, .. } = self;

@@ -138,6 +138,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
             .chain(is_unknown.then_some(Reason::UnknownPast))
     }
 
+    /// Whether the seen value of one of its alerts is across, with no open page.
+    pub fn has_unpaged_crossing(&self) -> bool {
+        self.keys.any(Mark::Unpaged)
+    }
+
     /// Whether unseen sites have kept one of its crossings from paging for a lease.
     pub fn is_unconfirmed(&self) -> bool {
         self.keys.any(Mark::Unconfirmed)

@@ -276,8 +276,8 @@ impl Watch {
         (KeySums { key, sums, is_known }, unmet): (KeySums, Range<u64>),
         was_unwatched: Option<SiteId>,
     ) {
-        assert!(basis.tick >= self.judged, "an alert takes its cuts in order");
-        assert!(!basis.is_void || basis.cut.is_none(), "no status can name a cut that lacks sums");
+        debug_assert!(basis.tick >= self.judged, "an alert takes its cuts in order");
+        debug_assert!(!basis.is_void || basis.cut.is_none(), "no status can name a cut that lacks sums");
         let is_deserted = !is_known && lacks.has_taken_along(rule, key);
         let is_known = is_known || is_deserted;
         let (is_whole, finding) = (basis.flaw.is_none() && !basis.is_void, rule.condition.judge(&sums));

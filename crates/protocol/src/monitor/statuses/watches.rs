@@ -33,6 +33,8 @@ pub(super) enum Mark {
     Held,
     /// See [`Watch::lingers_since`].
     Lingering,
+    /// Its seen value is across, and it has no open page.
+    Unpaged,
     /// Unseen sites have kept its crossing from paging for a lease.
     Unconfirmed,
 }
@@ -69,6 +71,7 @@ impl Place {
             (Mark::Unknown, alert.is_unknown()),
             (Mark::Held, alert.waits_for_sites()),
             (Mark::Lingering, watch.lingers_since().is_some()),
+            (Mark::Unpaged, alert.is_unpaged()),
             (Mark::Unconfirmed, alert.is_unconfirmed_at(watch.judged)),
         ];
         Self {

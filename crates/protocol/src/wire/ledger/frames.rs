@@ -57,6 +57,11 @@ impl Frames {
         }
     }
 
+    /// The tick of the last sums, and their gaps.
+    pub fn last(&self) -> (Tick, crate::Gaps) {
+        (Tick(self.tick), self.windows.gaps())
+    }
+
     pub fn expect_answer_to(&mut self, request: &Request) {
         match request {
             Request::Direct(direction) => self.directions.push_back(direction.directives.clone()),

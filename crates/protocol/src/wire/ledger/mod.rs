@@ -110,6 +110,11 @@ impl LeaderCodec {
         self.room.expect_answer_to(request);
     }
 
+    /// The tick that the site last spoke of, or 0 if it has not spoken, and the gaps in those sums.
+    pub fn last_heard(&self) -> (crate::Tick, crate::Gaps) {
+        self.end.frames.last()
+    }
+
     /// The site will answer none of the requests so far.
     pub fn forget_requests(&mut self) {
         self.end.frames.forget_requests();

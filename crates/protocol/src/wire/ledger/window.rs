@@ -19,6 +19,11 @@ pub struct Windows {
 }
 
 impl Windows {
+    /// Those of the last frame.
+    pub fn gaps(&self) -> Gaps {
+        gaps_of(&self.gap_bytes).unwrap_or_default()
+    }
+
     pub fn code(&mut self, coder: &mut Coder<'_>, kind: u32, window: &Window) -> Result<Window, WireError> {
         let Span { first, last } = window.span.unwrap_or(Span { first: 0, last: 0 });
         let span = if coder.flag(Topic::Span.given([0, 0]), window.span.is_some()) {

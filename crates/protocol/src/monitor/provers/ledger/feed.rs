@@ -115,6 +115,8 @@ pub(crate) struct Feed {
     /// In the order of their ticks.
     steps: VecDeque<Step>,
     pub(super) stated: Option<Stated>,
+    /// Until it has stated anything, what its statements in an adopted book were of. They prove nothing, but are its last word.
+    mirrored: Option<Box<Stated>>,
     /// Whether the round counts on it.
     pub(super) is_present: bool,
     /// When that last changed, or its stream began anew within a round, on the steady clock.
@@ -169,6 +171,7 @@ impl Feed {
             grant,
             steps,
             stated,
+            mirrored: None,
             is_present,
             joined_ms: 0,
             lost_through: None,
@@ -190,10 +193,19 @@ impl Feed {
     }
 
     /// Offers the site to go on from a copy of its last stream. Nothing may have been sent yet.
-    pub(super) fn offer(&mut self, copy: StreamCopy) {
+    pub(super) fn offer(&mut self, copy: StreamCopy, log: LogId, edition: u64) {
         self.line.terms.pushes_all = copy.layout.pushes_all;
+        let (terms, (tick, gaps)) = (self.line.terms, copy.codec.last_heard());
+        let window = Window { gaps, ..Window::default() };
+        self.mirrored =
+            (tick > Tick(0)).then(|| Box::new(Stated { terms, tick, through: tick, log, window, edition }));
         self.grant = Grant::resuming(copy.transcript.large_frame());
         (self.line.recorder, self.line.stream) = (Recorder::offering(copy), Stream::default());
+    }
+
+    /// What its statements in the book are of, whichever leader heard them.
+    pub(super) fn last_stated(&self) -> Option<&Stated> {
+        self.stated.as_ref().or(self.mirrored.as_deref())
     }
 
     pub(super) fn has_recover_at(&self) -> bool {

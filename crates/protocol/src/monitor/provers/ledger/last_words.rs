@@ -6,7 +6,7 @@ use safezone_zones::KeyZones;
 
 use super::LedgerProver;
 use crate::message::ledger::{KeyId, Statement, Sums};
-use crate::monitor::parts::{LastWord, may_fire_on_silence};
+use crate::monitor::parts::{LastWord, Origin, may_fire_on_silence};
 use crate::sums::add_up;
 use crate::{Caveat, SiteId};
 
@@ -72,7 +72,7 @@ impl LedgerProver {
     }
 
     pub(super) fn last_words_of(&self, sites: &[SiteId]) -> Vec<(SiteId, LastWord)> {
-        let stated = |site: &SiteId| self.feeds.get(site)?.stated.as_ref().filter(|it| !it.window.is_blank());
+        let stated = |site: &SiteId| self.feeds.get(site)?.last_stated().filter(|it| !it.window.is_blank());
         let mut drafts = BTreeMap::from_iter(
             sites.iter().filter(|it| stated(it).is_some()).map(|it| (*it, Draft::default())),
         );
@@ -166,6 +166,7 @@ impl LedgerProver {
                 may_lack_keys: !stated.terms.pushes_all
                     && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
                 is_of_some_keys: !stated.terms.pushes_all,
+                origin: if self.feeds[&site].stated.is_some() { Origin::Heard } else { Origin::Mirror },
                 totals: draft.totals.drain(..).collect(),
                 totals_tick: self.tick,
                 floors: draft.floors.into_iter().collect(),

@@ -8,11 +8,11 @@ use super::copy::{LedgerCopy, MOST_IN_SNAPSHOT, Piece};
 use super::feed::Feed;
 use super::seats::share_among;
 use super::{LedgerMonitor, LedgerProver};
-use crate::SiteId;
 use crate::message::Share;
 use crate::message::ledger::{Layout, Statement, StreamMark, Transcript};
 use crate::message::mirror::Heading;
 use crate::outputs::event::Resumptions;
+use crate::{LogId, SiteId};
 
 /// A snapshot has about so many bytes for its codec's chances, and for each statement. It also takes a look at every pushed bucket.
 const CODEC_BYTES: usize = 2 << 10;
@@ -28,8 +28,12 @@ impl LedgerMonitor {
     }
 
     /// Call it before the first order. Each site is offered its stream, and none of its statements counts until it has
-    /// sent an update.
-    pub fn adopt(&mut self, LedgerCopy { book, mut streams, .. }: LedgerCopy) {
+    /// sent an update. If it sends none, they are its last word. `log_of` gives the log that a site last had.
+    pub fn adopt(
+        &mut self,
+        LedgerCopy { book, mut streams, .. }: LedgerCopy,
+        log_of: impl Fn(SiteId) -> LogId,
+    ) {
         let prover = &mut self.prover;
         prover.book = book;
         prover.book.change_all();
@@ -40,8 +44,10 @@ impl LedgerMonitor {
             let layouts = [own, Layout { pushes_all: own.pushes_all || may_push_all, ..own }];
             let fits = streams.get(site).is_some_and(|copy| layouts.contains(&copy.layout));
             let Some(copy) = fits.then(|| streams.remove(site)).flatten() else { continue };
-            feed.offer(copy);
-            feed.open_limits(prover.limits.opening());
+            let opening = prover.limits.opening();
+            feed.offer(copy, log_of(*site), opening.as_ref().map_or(0, |(edition, _)| *edition));
+            feed.open_limits(opening);
+            prover.leaving.extend((!feed.is_present).then_some(*site));
         }
         prover.book.strike(&Vec::from_iter(streams.into_keys()));
     }

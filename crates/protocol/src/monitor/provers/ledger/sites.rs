@@ -209,7 +209,7 @@ impl LedgerProver {
                 }
                 changes_left = changes_left.saturating_sub(step.changes.len());
                 self.hold.entered += step.changes.len();
-                let old = feed.stated.as_ref().filter(|_| feed.is_present);
+                let old = feed.last_stated().filter(|_| feed.is_present);
                 due.push(*site);
                 starting.extend(step.replaces.then_some(*site));
                 let new = (step.log, &step.window.gaps);

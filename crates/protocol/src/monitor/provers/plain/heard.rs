@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use safezone_rules::Rule;
+use safezone_zones::Finding;
 
 use super::{CompletedCut, KEY_ID, Part};
 use crate::monitor::parts::LastWord;
@@ -67,6 +68,9 @@ pub(super) struct Heard {
     /// For a total, what they were at the last two of some calm ticks that lie a window apart, the older first.
     earlier: [Option<CompletedCut>; 2],
     unseen_for_ticks: u64,
+    /// Each site's sums when the store's were last found to be outdated, and whether it has yet to be told.
+    stored: Parts,
+    pub has_outdated_store: bool,
 }
 
 impl Heard {
@@ -81,6 +85,8 @@ impl Heard {
             last_words,
             earlier,
             unseen_for_ticks: rule.unseen_for_ticks(),
+            stored: Parts::new(),
+            has_outdated_store: false,
         }
     }
 
@@ -123,9 +129,19 @@ impl Heard {
     }
 
     /// The parts of a cut come one by one, so only now is the total known that each was a part of.
-    pub fn note_cut(&mut self, cut: &CompletedCut) {
+    pub fn note_cut(&mut self, rule: &Rule, cut: &CompletedCut) {
         let of_cut = self.by_site.values_mut().filter(|newest| newest.part.sample.tick == cut.tick);
         of_cut.for_each(|newest| newest.note_total(&cut.total));
+        // A site may be lost with the leader, and its stored sums must not then take a calm value across.
+        let is_across = |sums: &[i128]| matches!(rule.condition.judge(sums), Finding::Across(_));
+        let would_page = |(site, part): (&SiteId, &Part)| {
+            let stored = self.stored.binary_search_by_key(site, |it| it.0).map(|nth| &self.stored[nth].1[..]);
+            let others = difference(&cut.total, &part.sample.sums);
+            is_across(&add_up(others.len(), stored.into_iter().chain([&others[..]])))
+        };
+        if !is_across(&cut.total) && cut.parts.iter().filter(|(_, it)| it.has_sums()).any(would_page) {
+            (self.stored, self.has_outdated_store) = (self.parts(), true);
+        }
     }
 
     pub fn keep_only_present(&mut self, scope: &Scope) {

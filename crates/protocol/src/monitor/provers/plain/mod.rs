@@ -14,9 +14,9 @@ pub(crate) use self::cut::{CompletedCut, Part};
 use self::heard::Heard;
 pub(crate) use self::proof::Proof;
 use super::cut::PendingCut;
+use crate::message::ledger::Sums;
 use crate::message::{Goal, RuleIndex};
 use crate::monitor::parts::LastWord;
-use crate::message::ledger::Sums;
 use crate::monitor::parts::rows::KeyId;
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::prover::{Finding, Need, Parts, Prover, Round, Slot, Source, Wanted};
@@ -173,7 +173,7 @@ impl PlainProver {
             return Some(Round { flaw: cut.flaw, holes, latecomers, ..round });
         }
         self.has_answers = true;
-        self.heard.note_cut(&cut);
+        self.heard.note_cut(&self.rule, &cut);
         Some(Round { is_of_all_keys: true, latecomers, ..self.adopt(cut) })
     }
 
@@ -330,6 +330,10 @@ impl Prover for PlainProver {
 
     fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {
         self.heard.take_last_words()
+    }
+
+    fn take_news_of_words(&mut self) -> bool {
+        std::mem::take(&mut self.heard.has_outdated_store)
     }
 
     fn newest_words(&self, rows: usize) -> Vec<(SiteId, LastWord)> {

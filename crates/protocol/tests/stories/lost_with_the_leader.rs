@@ -1,0 +1,64 @@
+//! A site is lost together with the leader. That neither hides a failure elsewhere, nor pages for a calm value.
+
+use crate::incidents::told;
+use crate::stage::{KEYED_CONFIG, Stage};
+
+const PLAIN: &str = "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)'\nabove = 0.1";
+
+fn keyed() -> String {
+    format!("{KEYED_CONFIG}value = 'mean(status >= 500)'\nabove = 0.1")
+}
+
+fn set(stage: &mut Stage, site: usize, sums: [i128; 2]) {
+    stage.windows[site] = sums;
+    stage.set(site, "acme", sums);
+}
+
+fn calm(config: &str) -> Stage {
+    let mut stage = Stage::with_config(3, config);
+    stage.keeps_marks = true;
+    (0..3).for_each(|site| set(&mut stage, site, [10, 0]));
+    stage.run_to(30.0);
+    stage.changes.clear();
+    stage
+}
+
+fn lose_site_2_and_the_leader(stage: &mut Stage) {
+    stage.dead = stage.back_up().leader.map(|it| it.0);
+    stage.cut_off.extend((0..3).map(|coordinator| (2, coordinator)));
+}
+
+#[test]
+fn a_customer_that_fails_elsewhere_just_then_is_paged_whatever_the_store_has() {
+    for has_stored_words in [false, true] {
+        let mut stage = Stage::with_config(3, &keyed());
+        stage.keeps_marks = has_stored_words;
+        stage.run_to(30.0);
+        lose_site_2_and_the_leader(&mut stage);
+        stage.set(0, "acme", [2_000, 1_000]);
+        stage.run(4_000);
+        assert_eq!(told(&stage), ["firing"], "{has_stored_words}");
+    }
+}
+
+/// Site 2's good records have made up for site 0's errors for only 3 s, so the regular copy in the store may be from before.
+#[test]
+fn a_value_that_the_site_has_only_just_kept_calm_is_not_paged() {
+    for (config, has_mirror) in [(keyed(), true), (keyed(), false), (PLAIN.into(), true)] {
+        for offset_ms in [0, 3_000, 6_000] {
+            let mut stage = calm(&config);
+            stage.run(offset_ms);
+            stage.loses_mirroring = !has_mirror;
+            set(&mut stage, 2, [5_000, 0]);
+            set(&mut stage, 0, [110, 100]);
+            stage.run(3_000);
+            lose_site_2_and_the_leader(&mut stage);
+            if !has_mirror {
+                (0..3).for_each(|id| stage.restart_coordinator(id));
+            }
+            stage.run(30_000);
+            assert!(stage.is_unconfirmed(), "{offset_ms} {has_mirror} {config}");
+            assert_eq!(told(&stage), [""; 0], "{offset_ms} {has_mirror} {config}");
+        }
+    }
+}
