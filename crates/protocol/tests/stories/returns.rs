@@ -1,5 +1,7 @@
 //! A site that has been back for a lease, and has lost nothing, speaks for itself.
 
+use std::collections::BTreeMap;
+
 use safezone_protocol::{Caveat, Gap, Gaps, Review};
 
 use crate::absences::staged;
@@ -215,4 +217,27 @@ fn the_review_after_a_restore_is_not_done_while_a_crossing_has_no_new_page() {
     }
     stage.run(3_000);
     assert!(is_done(&stage));
+}
+
+/// The key was calm as its only site left, so the leader has no older sums of it than those with the hole.
+#[test]
+fn a_takeover_just_after_a_return_pages_no_fall_against_the_past() {
+    let config = format!("{KEYED_CONFIG}value = 'count() / count() offset 20s'\nwindow = '10s'\nbelow = 0.5");
+    for delay_ms in [500, 2_000, 4_000] {
+        let mut stage = Stage::with_config(1, &config);
+        let windows = stage.rules().rules()[0].windows.clone();
+        let sums = |now, past| [0, 1].map(|nth| if windows[nth].offset_ticks == 0 { now } else { past });
+        stage.keeps_marks = true;
+        stage.customers.iter_mut().for_each(BTreeMap::clear);
+        stage.set(0, "acme", sums(1_000, 1_000));
+        stage.run_to(50.0);
+        stage.changes.clear();
+        be_down(&mut stage, 0, [60.0, 72.0], sums(0, 1_000));
+        stage.gaps[0] = stage.gaps[0].iter().map(|gap| Gap { is_growing: true, ..gap.clone() }).collect();
+        stage.run(delay_ms);
+        stage.restore(stage.back_up());
+        stage.run(5_000);
+        assert_eq!(stage.answer_for("acme"), Some("FIRING"));
+        assert_eq!(told(&stage), [""; 0], "{delay_ms}");
+    }
 }

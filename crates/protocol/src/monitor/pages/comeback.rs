@@ -6,7 +6,7 @@ use crate::monitor::parts::evidence::{compares_windows, excess_under, may_fire_o
 use crate::{Gap, GapKind, Gaps, Tick};
 
 /// Holes are long if they take up more than this part of a window.
-const LONG: f64 = 0.1;
+pub(super) const LONG: f64 = 0.1;
 
 /// With fewer records than this, a site that is still failing may look well by chance.
 const FEW_RECORDS: f64 = 10.0;

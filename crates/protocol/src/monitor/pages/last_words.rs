@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use safezone_rules::Rule;
 
-use super::comeback::say_too_little;
+use super::comeback::{LONG, say_too_little};
+use crate::monitor::parts::evidence::compares_windows;
 use crate::monitor::parts::rows::{KeyId, Rows, add_scaled, is_negative, stretch};
 use crate::monitor::parts::{LastWord, Origin};
 use crate::sums::{add_up, difference};
@@ -35,10 +36,11 @@ impl LastWords {
     }
 
     /// Makes a site's last word count from `since` on. A mirror's is recalled, since its site may have left long ago.
-    pub fn add(&mut self, rule: &Rule, site: SiteId, word: LastWord, since: Tick) {
+    pub fn add(&mut self, rule: &Rule, site: SiteId, mut word: LastWord, since: Tick) {
         if word.origin != Origin::Mirror {
             self.insert(rule, site, word, since);
         } else if self.recalled.get(&site).is_none_or(|stored| stored.tick <= word.tick) {
+            self.add_unasked_keys(site, self.recalled.get(&site), &mut word);
             self.recall(site, word);
         }
     }
@@ -103,16 +105,16 @@ impl LastWords {
             return None;
         }
         word.had_whole_past |= old.is_some_and(|it| it.had_whole_past);
-        if word.is_of_some_keys {
-            self.add_unasked_keys(site, &mut word);
-        }
+        self.add_unasked_keys(site, old, &mut word);
         if word.gaps.is_empty() {
             return Some(word);
         }
         let uncovered = rule.windows.iter().map(|window| word.gaps.uncovered(*window, word.tick));
         let uncovered = Vec::from_iter(uncovered.map(|it| it.unseen + it.refused));
         // A loss has no known start, so the sums that are left of it may cover more than they seem to.
-        let is_lost = word.gaps.has(&Caveat::LostInput);
+        let is_lost =
+            word.gaps.has(&Caveat::LostInput) || word.had_whole_past && word.gaps.has(&Caveat::ShortLog);
+        word.has_returned &= !is_lost;
         (old.is_some() || !is_lost).then_some(())?;
         let none = vec![0; rule.condition.dims()];
         // An older floor fills the hole as older sums do, and no more of it than makes up the better of the two floors.
@@ -154,13 +156,22 @@ impl LastWords {
             }
             (key, sums)
         };
-        word.sums = word.sums.iter().chain(only_before.map(|(key, _)| (key, &none[..]))).map(fill).collect();
+        // With nothing to fill it, a window that is all hole would pass for silence, and one that is mostly hole for a fall.
+        let is_blank =
+            !word.has_returned && !is_lost && (most >= 1.0 || most > LONG && compares_windows(rule));
+        let says_enough =
+            |(key, _): &(KeyId, _)| !is_blank || old.is_some_and(|it| it.sums.get(*key).is_some());
+        word.may_lack_keys |= !word.sums.iter().all(|it| says_enough(&it));
+        let own = word.sums.iter().filter(says_enough);
+        word.sums = own.chain(only_before.map(|(key, _)| (key, &none[..]))).map(fill).collect();
         Some(word)
     }
 
     /// A site pushes and lends only when it is asked to, so a key that its word leaves out keeps what was last known of it.
-    fn add_unasked_keys(&self, site: SiteId, word: &mut LastWord) {
-        let old = self.of(site).map(|(word, _)| word);
+    fn add_unasked_keys(&self, site: SiteId, old: Option<&LastWord>, word: &mut LastWord) {
+        if !word.is_of_some_keys {
+            return;
+        }
         let lent = self.lent.get(&site).filter(|(until, _)| word.tick < *until).map(|(_, floors)| floors);
         let is_lacking =
             |key| word.sums.get(key).is_none() && word.floors.get(key).is_none_or(|it| it[0] < 0.0);
