@@ -8,7 +8,7 @@ use super::LedgerProver;
 use crate::message::ledger::{KeyId, Statement, Sums};
 use crate::monitor::parts::{LastWord, Origin, may_fire_on_silence};
 use crate::sums::add_up;
-use crate::{Caveat, SiteId};
+use crate::{Caveat, SiteId, Tick};
 
 /// The rows of one last word.
 #[derive(Default)]
@@ -54,6 +54,11 @@ impl LedgerProver {
         self.last_words_of(&sites)
     }
 
+    /// Whether only an earlier leader has heard what the book has of a site.
+    fn is_mirrored(&self, site: SiteId) -> bool {
+        self.feeds.get(&site).is_some_and(|feed| feed.stated.is_none())
+    }
+
     /// In statements.
     pub(super) fn cost_of_last_word(&self, site: SiteId) -> usize {
         self.book.held_by(site) + self.named.count_of_note()
@@ -64,6 +69,8 @@ impl LedgerProver {
     fn sums_behind(&self, site: SiteId, key: KeyId, floor: i64) -> Option<Sums> {
         let sums = match self.book.before_firing(self.hashing.bucket(key), site) {
             Some(Statement::Pushes(rows)) => rows.get(key, self.dims()),
+            // A mirror that began from a snapshot has not seen them.
+            _ if self.is_mirrored(site) => return None,
             _ => None,
         };
         let sums = sums.unwrap_or_else(|| Sums::from_elem(0, self.dims()));
@@ -106,6 +113,7 @@ impl LedgerProver {
                     }
                     Statement::Fires { key, floor, .. } => match self.sums_behind(*site, key, floor) {
                         Some(sums) => draft.sums.push((key, sums)),
+                        None if floor <= 0 => {}
                         None => draft
                             .floors
                             .extend(self.zones_of(key).map(|it| (key, [-(floor as f64) * it.unit()]))),
@@ -166,9 +174,10 @@ impl LedgerProver {
                 may_lack_keys: !stated.terms.pushes_all
                     && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
                 is_of_some_keys: !stated.terms.pushes_all,
-                origin: if self.feeds[&site].stated.is_some() { Origin::Heard } else { Origin::Mirror },
+                origin: if self.is_mirrored(site) { Origin::Mirror } else { Origin::Heard },
                 totals: draft.totals.drain(..).collect(),
-                totals_tick: self.tick,
+                // A mirror's totals may have any site, however long ago that left.
+                totals_tick: if self.is_mirrored(site) { Tick(0) } else { self.tick },
                 floors: draft.floors.into_iter().collect(),
                 nameless_debts: Some((self.hashing, draft.nameless_debts.into_iter().collect())),
                 ..LastWord::default()
