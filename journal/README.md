@@ -46,6 +46,7 @@ Older entries use the names that the code had then:
 
 | Incidents, edits and restores | |
 |---|---|
+| [returned sites](returned-sites.md), [words from the mirror](words-from-the-mirror.md) | Why a closed hole and a takeover no longer hide a crossing |
 | [nine rules](nine-rules.md), [what was still wrong](pages-after-the-rules.md), [six more](six-wrong-pages.md), [the last ones](last-wrong-pages.md) | What decides a page in place of shares of blame, and why more pages were missed or stuck |
 | [generations](generations.md), [the check of edits](check-of-edits.md) | A restore keeps the configuration and the history, and nothing else. Every edit goes through one check |
 | [the pager's cells](pager-cells.md) | The pager keeps a state, and not a queue |
