@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use bytes::Bytes;
 use reqwest::StatusCode;
-use safezone_ingest::{Format, Problem, whole_records_len};
+use safezone_ingest::{Format, Problem, TimeFields, whole_records_len};
 use safezone_net::{Client, ClientError};
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
@@ -47,6 +47,8 @@ pub struct Answer {
     /// The declared fields that hold a series' labels.
     #[serde(default)]
     pub series_fields: Vec<String>,
+    /// Where the rules say that records have their times.
+    pub times: Option<TimeFields>,
     /// Whether all the lines that were sent are ones that the site steps over.
     #[serde(default)]
     has_no_records: bool,

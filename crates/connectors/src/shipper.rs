@@ -82,6 +82,8 @@ pub struct Shipper {
     follows: Option<u64>,
     /// How often it speaks, and by how much its coverage trails.
     pub every_ms: u64,
+    /// The second of those.
+    pub trail_ms: u64,
     pub metrics: Vec<String>,
     /// The largest body that the site is known to take.
     pub max_bytes: usize,
@@ -129,6 +131,7 @@ impl Shipper {
             id,
             follows,
             every_ms,
+            trail_ms: 0,
             metrics,
             max_bytes,
             complaint,
@@ -215,6 +218,7 @@ impl Shipper {
             .extend_pairs(
                 [("shipper", self.id), ("every_ms", self.every_ms)].map(|(k, n)| (k, n.to_string())),
             )
+            .extend_pairs((self.trail_ms > 0).then(|| ("trail_ms", self.trail_ms.to_string())))
             .extend_pairs(self.follows.map(|it| ("follows", it.to_string())))
             .extend_pairs([("from_age_ms", age(notice.from_ms)), ("to_age_ms", age(notice.to_ms))])
             .append_pair("clock_ms", &now_ms.to_string())

@@ -84,6 +84,7 @@ pub async fn run(
 ) {
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
+        lock(&shared.intake).sources.expect_leader();
         let (events, mut inbox) = mpsc::channel(QUEUE_MESSAGES);
         let edition = watch::Sender::new(boot.edition);
         let dialers = dialers(boot.incarnation).into_iter().map(|dialer| dialer.naming(edition.subscribe()));
@@ -253,6 +254,7 @@ impl Uplink {
     }
 
     fn note_order(&mut self, order: &Order) {
+        lock(&self.shared.intake).sources.meet_leader();
         // A store that has gone backward turns sites away too, and their rules are then the newer ones.
         if self.seed == Seed::Outside {
             let is_newer = self.edition.borrow().is_none_or(|own| own.since < order.edition.since);

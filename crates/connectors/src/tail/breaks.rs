@@ -2,17 +2,19 @@
 //!
 //! Only the lines' times say so. A log without times is sent from its start.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 use safezone_ingest::LogFormat;
 use serde::{Deserialize, Serialize};
 
-use super::source::Fingerprint;
+use super::source::{BATCH_BYTES, Fingerprint};
 
 /// How many of the last lines are known one by one, to tell them from new lines of the same time.
 const KNOWN_LINES: usize = 1024;
 /// A log may be a little out of order, so the time at the end of some lines is the latest of so many.
 const DATING_LINES: usize = 16;
+/// No server is taken to keep a line in its buffer for longer.
+const LONGEST_FLUSH_MS: i64 = 300_000;
 
 /// Why a file may begin with lines that have been sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +23,8 @@ pub enum Doubt {
     AfterRotation(Option<Fingerprint>),
     /// The log broke off, and had this first line. The file is new unless it begins with that line, or an old one.
     AfterBreak(Option<Fingerprint>),
+    /// The same, and it is the very same file, which has been emptied or written anew.
+    AfterEmptying(Option<Fingerprint>),
     /// The file has had only old lines so far, and has come past this many of the recent ones.
     Repeating { passed: usize },
 }
@@ -30,6 +34,15 @@ pub enum Doubt {
 pub struct Recent {
     pub unix_ms: Option<i64>,
     lines: VecDeque<u32>,
+    /// The log's first line, and the time at its start.
+    #[serde(default)]
+    first: Option<(Fingerprint, i64)>,
+}
+
+impl Doubt {
+    pub fn is_after_break(self) -> bool {
+        matches!(self, Self::AfterBreak(_) | Self::AfterEmptying(_))
+    }
 }
 
 impl Recent {
@@ -40,6 +53,14 @@ impl Recent {
         let last: Vec<u32> = split(lines).rev().take(KNOWN_LINES).map(crc32fast::hash).collect();
         self.lines.extend(last.into_iter().rev());
         self.lines.drain(..self.lines.len().saturating_sub(KNOWN_LINES));
+    }
+
+    /// Notes how the log begins.
+    pub fn note_head(&mut self, head: &[u8], format: &LogFormat) {
+        let line = Fingerprint::of_first_line(head);
+        if line != self.first.map(|(known, _)| known) {
+            self.first = line.zip(time_at_start(head, format));
+        }
     }
 
     pub fn forget_lines(&mut self) {
@@ -100,11 +121,25 @@ impl Recent {
         first.is_some() && first < self.unix_ms
     }
 
+    /// Whether an emptied log begins with lines that a worker had kept in its buffer. They are a little older than the last
+    /// that was sent. An edit would have left either some line as it was, or the log's first time.
+    fn may_be_a_flush(&self, lines: &[u8], first_line: Option<Fingerprint>, format: &LogFormat) -> bool {
+        let former_ms = self.first.filter(|(line, _)| Some(*line) == first_line).map(|(_, unix_ms)| unix_ms);
+        let Some((former_ms, first_ms)) = former_ms.zip(time_at_start(lines, format)) else { return false };
+        let known = HashSet::<_>::from_iter(&self.lines);
+        first_ms != former_ms
+            && Some(first_ms.saturating_add(LONGEST_FLUSH_MS)) >= self.unix_ms
+            && (lines.len() as u64) < BATCH_BYTES / 2
+            && !known.is_empty()
+            && !split(lines).any(|line| known.contains(&crc32fast::hash(line)))
+    }
+
     fn is_repeated_in(&self, lines: &[u8], doubt: Doubt, format: &LogFormat) -> bool {
         let is_old = |among| self.begins_old(lines, among, format);
         match doubt {
             Doubt::AfterRotation(first_line) => first_line == Fingerprint::of_first_line(lines) && is_old(1),
-            Doubt::AfterBreak(first_line) => {
+            Doubt::AfterEmptying(first_line) if self.may_be_a_flush(lines, first_line, format) => false,
+            Doubt::AfterBreak(first_line) | Doubt::AfterEmptying(first_line) => {
                 first_line == Fingerprint::of_first_line(lines) || is_old(DATING_LINES)
             }
             Doubt::Repeating { .. } => true,

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use anyhow::{Context, anyhow, bail};
-use safezone_ingest::whole_records_len;
+use safezone_ingest::{TimeFields, whole_records_len};
 use safezone_net::files;
 
 use super::TailArgs;
@@ -57,6 +57,7 @@ impl Follower {
         }
         let mut args = args.clone();
         args.rotated.logs = logs.pattern.clone();
+        args.log_format = args.log_format.timed_by(state.times.clone());
         let chain = |(log, place): &(String, Place)| {
             let log = if logs.pattern.is_none() && state.places.len() == 1 {
                 logs.path.clone()
@@ -141,20 +142,41 @@ impl Follower {
         Ok(())
     }
 
-    /// Follows a file that is named as a rotation and has lines of its own, unless it has just turned out to be a log's copy.
-    fn take_as_log(&mut self, path: &Path, grown: Grown) -> io::Result<bool> {
+    /// Follows a file that looked like a rotation and has lines of its own, unless it has just turned out to be a log's copy.
+    /// Gives the index of its chain.
+    fn take_as_log(&mut self, path: &Path, grown: Grown) -> io::Result<Option<usize>> {
         if self.chains.iter().any(|it| it.follows(grown.identity)) {
-            return Ok(false);
+            return Ok(None);
         }
-        let (format, rotated) = (self.args.log_format.clone(), self.args.rotated.clone());
-        let mut chain = Chain::new(path.into(), format, rotated, Place::new(SystemTime::now()));
-        let has_begun = chain.begin_after(grown.identity, grown.settled_bytes)?;
-        if has_begun {
-            tracing::info!(log = %path.display(), "a file that is named as a rotation gains lines of its own; following it");
-            self.rotations.retain(|it| it != path);
-            self.chains.push(chain);
+        let index = self.chains.iter().position(|it| it.log == path).unwrap_or_else(|| {
+            let (format, rotated) = (self.args.log_format.clone(), self.args.rotated.clone());
+            self.chains.push(Chain::new(path.into(), format, rotated, Place::new(SystemTime::now())));
+            self.chains.len() - 1
+        });
+        self.rotations.retain(|it| it != path);
+        tracing::info!(log = %path.display(), "a file that looked like a log's rotation gains lines of its own; following it");
+        Ok(self.chains[index].begin_after(grown.identity, grown.settled_bytes)?.then_some(index))
+    }
+
+    /// Gives each log that has been renamed to another match the cursor that it had.
+    fn follow_renames(&mut self) {
+        let renamed =
+            self.chains.iter().enumerate().filter_map(|(index, it)| Some((index, it.unfollowed_log()?)));
+        for (index, file) in Vec::from_iter(renamed) {
+            if let Some(former) = self.chains.iter().position(|it| it.follows(file))
+                && let Ok([chain, former]) = self.chains.get_disjoint_mut([index, former])
+                && let Err(error) = chain.take_over(former, file)
+            {
+                self.failure = Some(cannot_read(&chain.log, error));
+            }
         }
-        Ok(has_begun)
+    }
+
+    /// Reads the lines' times from where the site's rules say that they are.
+    pub fn use_times(&mut self, times: Option<TimeFields>) {
+        self.args.log_format = self.args.log_format.clone().timed_by(times.clone());
+        self.chains.iter_mut().for_each(|chain| chain.format = self.args.log_format.clone());
+        (self.state.times, self.saved_ms) = (times, None);
     }
 
     /// Whether there were more lines than the last batch had room for.
@@ -175,6 +197,7 @@ impl Follower {
     pub fn next(&mut self) -> anyhow::Result<Option<Batch>> {
         let now_ms = self.state.clock.now_ms();
         self.discover(None)?;
+        self.follow_renames();
         let grown = growing::look(&mut self.state.watches, &self.rotations, &self.files, &self.chains);
         let mut readable = Vec::new();
         for index in 0..self.chains.len() {
@@ -189,7 +212,7 @@ impl Follower {
         }
         for (path, grown) in grown {
             match grown.and_then(|it| self.take_as_log(&path, it)) {
-                Ok(is_new) => readable.extend(is_new.then(|| self.chains.len() - 1)),
+                Ok(index) => readable.extend(index.filter(|it| !readable.contains(it))),
                 Err(error) => self.failure = Some(cannot_read(&path, error)),
             }
         }

@@ -1,4 +1,4 @@
-//! The matches of a pattern that are named as rotations. One that gains lines of its own is a log, as a worker's `web.1.log` is.
+//! The matches of a pattern that are named as rotations, or have begun as another log's copy. One that gains lines of its own is a log, as a worker's `web.1.log` is.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -42,7 +42,7 @@ pub fn look(
     let is_first = watches.is_none();
     let mut known: HashMap<_, _> = watches.take().into_iter().flatten().map(|it| (it.identity, it)).collect();
     let (watches, mut grown) = (watches.insert(Vec::new()), Vec::new());
-    for path in rotations {
+    for path in rotations.iter().chain(chains.iter().filter(|it| it.has_yielded()).map(|it| &it.log)) {
         let Ok((file, modified)) = fs::metadata(path).and_then(|it| it.modified().map(|time| (it, time)))
         else {
             continue;
@@ -87,8 +87,10 @@ impl Watch {
             file => file?,
         };
         let Some(file) = file.as_mut().filter(|it| it.identity == self.identity) else { return Ok(false) };
-        let is_known = before.settled_bytes.is_none() && chains.iter().any(|it| it.claims(path, file, false));
-        if is_known || is_copy(file, files)? {
+        let is_known = |file: &Source| {
+            before.settled_bytes.is_none() && chains.iter().any(|it| it.claims(path, file, false))
+        };
+        if is_copy(file, files)?.unwrap_or_else(|| is_known(file)) {
             return Ok(false);
         }
         self.has_gained = true;
@@ -96,17 +98,15 @@ impl Watch {
     }
 }
 
-/// Whether another of the files begins with all of this one's text. Of an archive only the head is compared, or it would have
-/// to be inflated at every look.
-fn is_copy(file: &mut Source, files: &[PathBuf]) -> io::Result<bool> {
-    let (head, is_archive) = (file.head()?, file.is_compressed()?);
+/// Whether another of the files begins with all of this one's text. None if none even has its head. Of an archive only the head
+/// is compared, or it would have to be inflated at every look.
+fn is_copy(file: &mut Source, files: &[PathBuf]) -> io::Result<Option<bool>> {
+    let (head, is_archive, mut verdict) = (file.head()?, file.is_compressed()?, None);
     for mut other in files.iter().filter_map(|it| Source::open(it).ok()?) {
-        if other.identity != file.identity
-            && other.head()?.starts_with(&head)
-            && (is_archive || other.is_compressed()? || Cursor::at_end(file)?.is_held_by(&mut other)?)
-        {
-            return Ok(true);
+        if verdict != Some(true) && other.identity != file.identity && other.head()?.starts_with(&head) {
+            verdict =
+                Some(is_archive || other.is_compressed()? || Cursor::at_end(file)?.is_held_by(&mut other)?);
         }
     }
-    Ok(false)
+    Ok(verdict)
 }

@@ -10,6 +10,7 @@ mod cursor;
 mod follower;
 mod growing;
 mod gzip;
+mod listings;
 mod pattern;
 mod rotations;
 mod source;
@@ -32,7 +33,7 @@ use self::follower::Follower;
 use self::rotations::Rotated;
 use self::timeline::Loss;
 use crate::deliver::{Delivery, Flaws};
-use crate::shipper::{Health, Notice, Shipper, SourceArgs};
+use crate::shipper::{FAREWELL, Health, Notice, Shipper, SourceArgs};
 
 const POLL: Duration = Duration::from_millis(100);
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -78,9 +79,15 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     let mut follower = Follower::open(args)?;
     let mut shipper = Shipper::new(&args.source, &follower.logs.description(), follower.state.clock.clone())?;
     shipper.replaces = follower.state.name.replace(shipper.name.clone());
-    stop.run_until_cancelled(follow(args, &mut shipper, &mut follower)).await.transpose()?;
+    let has_sent_all = tokio::select! {
+        sent = follow(args, &mut shipper, &mut follower, || stop.is_cancelled()) => sent.map(|()| true)?,
+        () = async { stop.cancelled().await; sleep(FAREWELL).await } => false,
+    };
     // One that has never had a log, as after a slip in its path, is not waited for.
     let is_leaving = args.source.retire_on_stop && shutdown.is_cancelled() || !follower.has_had_log();
+    if is_leaving && !has_sent_all {
+        tracing::warn!("leaving with lines that have not been sent; they are lost unless tail runs again");
+    }
     let notice = Some(follower.notice()).filter(|_| follower.state.in_flight.is_none());
     let notice = notice.unwrap_or(Notice::at(shipper.clock.now_ms(), Health::Up));
     follower.close()?;
@@ -88,7 +95,13 @@ pub async fn run(args: &TailArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower) -> anyhow::Result<()> {
+/// Ends once it `is_to_stop`, and has sent what the logs held then.
+async fn follow(
+    args: &TailArgs,
+    shipper: &mut Shipper,
+    follower: &mut Follower,
+    is_to_stop: impl Fn() -> bool,
+) -> anyhow::Result<()> {
     // It is the site that reads the lines, since only it knows which fields are declared.
     let format = String::from_iter(form_urlencoded::byte_serialize(args.log_format.as_str().as_bytes()));
     let (parameters, mut flaws) = (
@@ -101,6 +114,7 @@ async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower)
     let (mut was_well, mut was_down, mut covered) = (Instant::now(), false, None::<Instant>);
     loop {
         follower.state.process = Some(shipper.id);
+        let is_last = is_to_stop() && follower.state.in_flight.is_none();
         let (began, next) = (Instant::now(), follower.next());
         let is_missing = next.as_ref().is_ok_and(Option::is_none) && !follower.has_log();
         let missing =
@@ -117,7 +131,8 @@ async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower)
         if is_down && is_missing {
             follower.state.timeline.lose_until(shipper.clock.now_ms(), Loss::Moment);
         }
-        shipper.every_ms = STATED_INTERVAL_MS + follower.state.timeline.trail_ms();
+        shipper.trail_ms = follower.state.timeline.trail_ms();
+        shipper.every_ms = STATED_INTERVAL_MS + shipper.trail_ms;
         let notice =
             if is_down { Notice::at(follower.notice().to_ms, Health::Down) } else { follower.notice() };
         if let Ok(Some(batch)) = next {
@@ -128,6 +143,9 @@ async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower)
                     covered = if notice.from_ms < notice.to_ms { Some(Instant::now()) } else { covered };
                     follower.state.timeline.acknowledge(notice);
                     follower.advance(true);
+                    if let Some(answer) = answers.last().filter(|it| it.times != follower.state.times) {
+                        follower.use_times(answer.times.clone());
+                    }
                     flaws.note(answers);
                 }
                 Delivery::Skipped => follower.advance(false),
@@ -141,6 +159,9 @@ async fn follow(args: &TailArgs, shipper: &mut Shipper, follower: &mut Follower)
         if follower.is_behind() && failure.is_none() {
             tokio::task::yield_now().await;
             continue;
+        }
+        if is_last && follower.state.in_flight.is_none() {
+            return Ok(());
         }
         if (is_down || follower.state.in_flight.is_none())
             && covered.is_none_or(|at| at.elapsed() >= HEARTBEAT)

@@ -10,7 +10,7 @@ use anyhow::Context;
 use glob::{MatchOptions, Pattern};
 use regex::Regex;
 
-use super::rotations::{Rotated, uncompressed};
+use super::rotations::{Rotated, SEPARATORS, uncompressed};
 use super::successors::Successors;
 use super::walk::Matches;
 
@@ -68,7 +68,7 @@ impl Logs {
     }
 
     /// The logs among those files, and the matches that are named as rotations of a log, which may be `known` and missing just
-    /// now. A link to another file is neither. A log that has been compressed is one although it is gone.
+    /// now. A link to another file is neither. A log that has been compressed or rotated is one although it is gone.
     pub fn among(
         &self,
         files: &[PathBuf],
@@ -82,7 +82,11 @@ impl Logs {
             let plain = PathBuf::from(uncompressed(file.to_str()?));
             let is_compressed =
                 is_match(&plain) && (!is_match(file) || known.contains(&plain) || plain.is_file());
-            Some(if is_compressed { plain } else { file.clone() }).filter(is_match)
+            // A log may have come and been rotated, and have no successor yet.
+            let name = plain.file_name()?.to_str()?;
+            let mut stems = name.match_indices(SEPARATORS).map(|(end, _)| file.with_file_name(&name[..end]));
+            let found = Some(if is_compressed { plain.clone() } else { file.clone() }).filter(is_match);
+            found.or_else(|| stems.find(|log| is_match(log) && rotated.is_of(file, log) && !log.exists()))
         };
         let mut logs = Vec::from_iter(files.iter().filter_map(log_of));
         // Of two hard links, the one with the longer name has the date.

@@ -11,6 +11,7 @@ use glob::Pattern;
 use safezone_net::files;
 
 use super::archive::MAGIC_BYTES;
+use super::listings::Listings;
 use super::source::{HEAD_BYTES, Source};
 
 /// A directory whose rotations are renamed during each listing is listed so many times, with this pause between.
@@ -19,7 +20,7 @@ const LISTING_PAUSE: Duration = Duration::from_millis(5);
 /// As many links in a row as Linux follows.
 const MAX_LINKS: usize = 40;
 const COMPRESSED: [&str; 5] = [".gz", ".bz2", ".xz", ".zst", ".zstd"];
-const SEPARATORS: [char; 3] = ['.', '-', '_'];
+pub const SEPARATORS: [char; 3] = ['.', '-', '_'];
 
 /// The inode of each name.
 pub type Names = BTreeMap<PathBuf, u64>;
@@ -37,6 +38,8 @@ pub struct Rotated {
     /// The pattern of the logs, if there is one. What that matches is wanted anyway, so `access.2.log` is then a rotation.
     #[arg(skip)]
     pub logs: Option<Pattern>,
+    #[arg(skip)]
+    listings: Listings,
 }
 
 pub struct Rotation {
@@ -96,20 +99,13 @@ impl Rotated {
             let beside = self.patterns.is_empty().then(|| files::parent(log));
             for dir in beside.into_iter().chain(self.old_dirs.iter().map(PathBuf::as_path)) {
                 // Another directory that is gone, or that this user may not list, must not stop the log itself from being sent.
-                match fs::read_dir(dir) {
+                match self.listings.beginning(dir, log.file_stem().unwrap_or_default()) {
                     Err(error)
                         if dir == files::parent(&logs[0]) && error.kind() != io::ErrorKind::NotFound =>
                     {
                         return Err(error);
                     }
-                    listed => paths.extend(
-                        listed
-                            .into_iter()
-                            .flatten()
-                            .flatten()
-                            .map(|it| it.path())
-                            .filter(|it| self.is_usual(it, log)),
-                    ),
+                    listed => paths.extend(listed.into_iter().flatten().filter(|it| self.is_usual(it, log))),
                 }
             }
         }

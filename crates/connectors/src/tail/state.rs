@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Context;
+use safezone_ingest::TimeFields;
 use safezone_net::files;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,8 @@ pub struct State {
     pub logs: String,
     /// Of each log.
     pub places: Vec<(String, Place)>,
+    /// Where the site last said that records have their times.
+    pub times: Option<TimeFields>,
     /// Of the matches that are named as rotations, once those have been looked at.
     #[serde(default)]
     pub watches: Option<Vec<Watch>>,

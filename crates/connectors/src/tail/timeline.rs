@@ -83,7 +83,8 @@ impl Timeline {
         now_ms < self.looked_ms + BATCH_MS && self.floor_ms + self.trail_ms() >= self.looked_ms
     }
 
-    /// Takes lines that have appeared together for a flush, if their times span a part of the silence before them.
+    /// Takes lines that have appeared together for a flush, if their times are spread over a part of the silence before them.
+    /// A slow request that is dated by its start has only new lines beside it.
     pub fn notice_flush(&mut self, round: &Round, lines: &[u8], silent_since_ms: u64) {
         let first_ms = split(lines).next().and_then(|line| round.date(round.format.unix_ms_of(line)));
         let (Some(first_ms), Some(last_ms)) = (first_ms, round.date(time_at_end(lines, round.format))) else {
@@ -92,7 +93,13 @@ impl Timeline {
         let first_ms = first_ms.max(silent_since_ms);
         let span_ms = round.now_ms.saturating_sub(first_ms);
         let until_ms = round.now_ms + 2 * span_ms;
-        if last_ms > first_ms + BATCH_MS && self.flush.is_none_or(|(_, earlier_ms)| until_ms > earlier_ms) {
+        let middle =
+            split(lines).nth(split(lines).count() / 2).and_then(|it| round.date(round.format.unix_ms_of(it)));
+        let is_spread = middle.is_some_and(|ms| ms + last_ms.saturating_sub(first_ms) / 8 < last_ms);
+        if is_spread
+            && last_ms > first_ms + BATCH_MS
+            && self.flush.is_none_or(|(_, earlier_ms)| until_ms > earlier_ms)
+        {
             (self.flush, self.floor_ms) = (Some((span_ms, until_ms)), self.floor_ms.min(first_ms));
         }
     }

@@ -11,7 +11,9 @@ mod syslog;
 mod template;
 
 use std::str::FromStr;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
+
+use serde::{Deserialize, Serialize};
 
 pub use self::container::{gather_records, whole_records_len};
 pub(crate) use self::decode::decode;
@@ -30,7 +32,39 @@ pub struct LogFormat {
     source: String,
     /// `None` for a format that writes JSON, whose lines name their own fields.
     template: Option<Template>,
+    times: Option<Arc<OwnTimes>>,
 }
+
+/// Where a rule file says that records have their times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeFields {
+    /// Its `time_field`.
+    pub time_field: String,
+    /// Its `duration_field`, if it has one.
+    pub duration_field: Option<String>,
+    /// How many nanoseconds the unit of that is.
+    pub duration_unit_ns: Option<i64>,
+}
+
+impl TimeFields {
+    /// Those of some rules, if they have any.
+    pub fn of(rules: &safezone_rules::RuleSet) -> Option<Self> {
+        let (times, duration) = rules.freshness().map(|it| (it, it.duration_field.as_ref()))?;
+        let (duration_field, duration_unit_ns) = duration.map(|it| (it.path.clone(), it.unit_ns)).unzip();
+        Some(Self { time_field: times.time_field.clone(), duration_field, duration_unit_ns })
+    }
+}
+
+#[derive(Debug)]
+struct OwnTimes(TimeFields, Decoder);
+
+impl PartialEq for OwnTimes {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for OwnTimes {}
 
 /// Why a text is not a log format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -81,7 +115,7 @@ impl FromStr for LogFormat {
         if source.len() > MAX_BYTES {
             return Err(LogFormatError::TooLong);
         }
-        Ok(Self { source: source.into(), template: template(source)? })
+        Ok(Self { source: source.into(), template: template(source)?, times: None })
     }
 }
 
@@ -91,21 +125,32 @@ impl LogFormat {
         &self.source
     }
 
-    /// The time in a line's field `time`, if it has one that can be read.
+    /// The same layout, for lines that have their times in these fields.
+    #[must_use]
+    pub fn timed_by(self, fields: Option<TimeFields>) -> Self {
+        let with_decoder =
+            |fields: TimeFields| Arc::new(OwnTimes(fields.clone(), Decoder::of_times_alone(Some(&fields))));
+        Self { times: fields.map(with_decoder), ..self }
+    }
+
+    /// A line's time, from [its own fields](Self::timed_by) or else from `time`. If it gives its duration, that is its request's end.
     pub fn unix_ms_of(&self, line: &[u8]) -> Option<i64> {
-        self.decode_alone(line)?.times_unix_ms(jiff::Timestamp::now().as_millisecond()).next()?
+        let now_ms = jiff::Timestamp::now().as_millisecond();
+        let mut decoders = self.times.iter().map(|it| &it.1).chain([&*USUAL_TIMES]);
+        decoders.find_map(|it| self.decode_alone(it, line)?.times_unix_ms(now_ms).next()?)
     }
 
     /// Whether a line is a record by itself.
     pub fn is_record(&self, line: &[u8]) -> bool {
-        self.decode_alone(line).is_some_and(|decoded| decoded.batch.records > 0)
+        self.decode_alone(&USUAL_TIMES, line).is_some_and(|decoded| decoded.batch.records > 0)
     }
 
-    fn decode_alone(&self, line: &[u8]) -> Option<crate::Decoded> {
-        static DECODER: LazyLock<Decoder> = LazyLock::new(Decoder::of_times_alone);
-        DECODER.decode_log(self, Encoding::Identity, &[content(line), b"\n"].concat()).ok()
+    fn decode_alone(&self, decoder: &Decoder, line: &[u8]) -> Option<crate::Decoded> {
+        decoder.decode_log(self, Encoding::Identity, &[content(line), b"\n"].concat()).ok()
     }
 }
+
+static USUAL_TIMES: LazyLock<Decoder> = LazyLock::new(|| Decoder::of_times_alone(None));
 
 fn template(source: &str) -> Result<Option<Template>, LogFormatError> {
     if let Some(text) = named::format(source.trim()) {

@@ -8,7 +8,7 @@ use axum::extract::{Query, Request, State};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::IntoResponse;
-use safezone_ingest::{DecodeError, Decoded, Encoding, Flaws, Format, LogFormat, Problem};
+use safezone_ingest::{DecodeError, Decoded, Encoding, Flaws, Format, LogFormat, Problem, TimeFields};
 use safezone_net::http::ApiError;
 use safezone_protocol::{LogId, Now, TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,10 @@ pub struct Answer {
     /// With `source`: the declared fields that hold a scraped series' labels, such as `__series__`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub series_fields: Vec<String>,
+    /// With `source`: the rule file's `time_field`, `duration_field` and `duration_unit_ns`, by which to date a backlog.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub times: Option<TimeFields>,
     /// With `source`: whether this very body has no line that is a record or a flaw, even if the answer is an earlier body's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_no_records: bool,
@@ -90,6 +94,7 @@ impl Answer {
             longest_interval_ms: None,
             counts_lines: false,
             series_fields: Vec::new(),
+            times: None,
             has_no_records: false,
         }
     }
@@ -243,6 +248,7 @@ impl Api {
             claim.batch_number = retries::number(&head.headers, retries::BATCH_NUMBER)?;
         }
         let wishes = claim.as_ref().map(|_| self.wishes());
+        let times = wishes.as_ref().and_then(|it| it.times.clone());
         let longest_interval_ms = wishes.as_ref().map(|it| it.longest_interval_ms);
         let (counts_lines, series_fields) =
             wishes.map(|it| (it.counts_lines, it.series_fields)).unwrap_or_default();
@@ -274,6 +280,7 @@ impl Api {
                             longest_interval_ms,
                             counts_lines,
                             series_fields,
+                            times,
                             has_no_records: is_empty && upload.claim.is_some(),
                             ..Answer::new(log, receipt, problems)
                         },

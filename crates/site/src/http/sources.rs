@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::{StatusCode, Uri};
+use safezone_ingest::TimeFields;
 use safezone_net::http::ApiError;
 use safezone_protocol::TICK_MS;
 use safezone_protocol::source_lists::MAX_SOURCES;
@@ -106,6 +107,7 @@ pub(super) struct Wishes {
     pub counts_lines: bool,
     /// The declared fields that hold a scraped series' labels.
     pub series_fields: Vec<String>,
+    pub times: Option<TimeFields>,
 }
 
 impl Api {
@@ -115,6 +117,7 @@ impl Api {
             longest_interval_ms: sources::longest_interval_ms(rules.shortest_window_ticks() * TICK_MS),
             counts_lines: rules.rules().iter().any(|rule| rule.counts_lines()),
             series_fields: rules.series_fields().into_iter().map(|field| field.name).collect(),
+            times: TimeFields::of(rules),
         }
     }
 

@@ -57,6 +57,28 @@ impl Sources {
         true
     }
 
+    /// The site has begun to look for its leader.
+    pub fn expect_leader(&mut self) {
+        self.expects_leader = true;
+    }
+
+    /// A leader has heard of this disk.
+    pub fn meet_leader(&mut self) {
+        if self.new_since.take().is_some() {
+            self.note_news();
+        }
+    }
+
+    /// A disk that replaces another has lost input, which keeps its rules from being SAFE until the leader has given it the list.
+    /// If that loss is about to leave a window and no leader has come, the site must wait for the list itself.
+    pub(super) fn doubt_new_list(&mut self, tick: Tick, shortest_window_ticks: u64) {
+        let patience_ticks = (shortest_window_ticks / 2).max(GRACE_TICKS);
+        if self.new_since.take_if(|since| self.expects_leader && tick > *since + patience_ticks).is_some() {
+            self.unlisted_since.get_or_insert(tick);
+            self.note_news();
+        }
+    }
+
     /// Does what the leader says, and gives a page of the list.
     pub fn answer(&mut self, tick: Tick, question: Question) -> Answer {
         let (before, gives_copy) = (self.saving.news, question.gives_copy);

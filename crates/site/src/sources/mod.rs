@@ -123,11 +123,17 @@ pub struct Sources {
     /// If the saved list was lost or out of date: since when the site has waited for the coordinators' copy.
     #[serde(default)]
     unlisted_since: Option<Tick>,
+    /// When this disk began with no list, until a leader has heard of it.
+    #[serde(default)]
+    new_since: Option<Tick>,
     /// The last tick that was sealed.
     tick: Tick,
     /// Whether a window lacked acknowledged input then.
     #[serde(skip)]
     has_lost_input: bool,
+    /// Whether a leader is expected, as it is by a site's daemon.
+    #[serde(skip)]
+    expects_leader: bool,
     #[serde(skip)]
     pending: VecDeque<Pending>,
     #[serde(skip)]
@@ -267,6 +273,7 @@ impl Sources {
         let mut is_news = (source.state, &source.metrics) != (claim.state, &claim.metrics);
         (source.state, source.is_leaving, source.every_ticks) =
             (claim.state, claim.is_leaving, claim.every_ticks);
+        source.trail_ticks = claim.trail_ticks;
         source.metrics.clone_from(&claim.metrics);
         if claim.state != State::Down {
             let (from, to) = (claim.from.unwrap_or(source.covered), claim.to());
@@ -374,7 +381,12 @@ impl Sources {
         self.turned_away.iter_mut().for_each(|(window, it)| it.move_ticks(*window, &moved));
         let holes = self.holes.iter_mut().flat_map(|it| [&mut it.after, &mut it.through]);
         let downtime = self.nameless.downtime.iter_mut().flat_map(|it| [&mut it.after, &mut it.woke]);
-        let firsts = self.metrics.values_mut().chain(&mut self.first_input).chain(&mut self.unlisted_since);
+        let firsts = self
+            .metrics
+            .values_mut()
+            .chain(&mut self.first_input)
+            .chain(&mut self.unlisted_since)
+            .chain(&mut self.new_since);
         holes.chain(downtime).chain(firsts).chain([&mut self.tick]).for_each(|tick| *tick = moved(*tick));
         self.note_news();
     }

@@ -20,6 +20,8 @@ pub struct Notice {
     /// With `source`: how often it speaks, idle or not. It lags once it is behind by that and as much again, or by 2 s more.
     #[param(required = false)]
     every_ms: u32,
+    /// With `source`: how much of `every_ms` is only the time by which its intervals trail. It speaks that much more often.
+    trail_ms: Option<u32>,
     /// With `source`: how it is.
     #[param(inline, required = false)]
     #[serde(default)]
@@ -72,6 +74,7 @@ pub struct Claim {
     pub batch_number: Option<u32>,
     pub(super) metrics: Vec<String>,
     pub(super) every_ticks: u64,
+    pub(super) trail_ticks: u64,
     pub(super) state: State,
     pub(super) is_leaving: bool,
     /// The interval is the ticks after this one. With none, it goes on from all that the source has covered.
@@ -138,6 +141,7 @@ impl Notice {
         Claim {
             clock: self.sample(now),
             every_ticks: u64::from(self.every_ms).div_ceil(TICK_MS),
+            trail_ticks: u64::from(self.trail_ms.unwrap_or(0).min(self.every_ms)) / TICK_MS,
             is_leaving: self.state == State::Stopping && self.leaving == Some(true),
             from: from_age_ms.map(|age_ms| Tick::at(sent_ms.saturating_sub(age_ms))),
             to_unix_ms: sent_ms.saturating_sub(to_age_ms),

@@ -60,6 +60,7 @@ impl Sources {
 
     fn pass_time(&mut self, tick: Tick, rules: &RuleSet) {
         let (lease_ticks, reach_ticks) = (rules.lease_ms() / TICK_MS, rules.longest_window_ticks());
+        self.doubt_new_list(tick, rules.shortest_window_ticks());
         let waited_until =
             self.nameless.downtime.as_ref().map(|it| it.woke + rules.unseen_for_ms() / TICK_MS);
         if let Some(until) = waited_until.filter(|until| tick > *until) {

@@ -70,15 +70,17 @@ impl Sources {
         if !is_whole {
             sources.unlisted_since.get_or_insert(start.now);
         }
+        sources.new_since = sources.new_since.or(saved.is_none().then_some(start.now));
         sources.note_news();
         let saved_at = sources.tick;
         // Had one become overdue, that would have been saved at once. So the others were at most an interval behind as the site
         // ended. Each is credited with no more than that and the grace, and only once, since it has yet to speak again.
         for source in sources.by_name.values_mut().filter(|it| is_whole && it.keeps_pace(saved_at)) {
-            let (kept, most) =
-                (source.covered + start.ran.since(saved_at), start.ran + GRACE_TICKS - source.every_ticks);
-            source.covered = source.covered.max(kept.min(most));
-            source.heard = source.heard.max(source.covered);
+            let credit = |last: Tick, every_ticks: u64| {
+                last.max((last + start.ran.since(saved_at)).min(start.ran + GRACE_TICKS - every_ticks))
+            };
+            source.covered = credit(source.covered, source.every_ticks);
+            source.heard = credit(source.heard, source.turn_ticks()).max(source.covered);
         }
         for source in
             sources.by_name.values_mut().filter(|it| it.state == State::Up && !it.is_lagging(saved_at))

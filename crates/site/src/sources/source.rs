@@ -18,6 +18,9 @@ pub(super) struct Source {
     /// It stays the same when the source is renamed.
     pub id: u64,
     pub every_ticks: u64,
+    /// How much of that is only the time by which its intervals trail.
+    #[serde(default)]
+    pub trail_ticks: u64,
     /// The end of the latest interval that it has covered. Its holes lie before that.
     pub covered: Tick,
     /// When its last request was sent.
@@ -101,6 +104,7 @@ impl Source {
         Self {
             id,
             every_ticks: 0,
+            trail_ticks: 0,
             covered,
             heard: covered,
             site_away_ticks: 0,
@@ -120,17 +124,24 @@ impl Source {
         }
     }
 
-    pub fn patience_ticks(&self) -> u64 {
-        self.every_ticks + self.every_ticks.max(GRACE_TICKS)
+    /// How often it speaks.
+    pub fn turn_ticks(&self) -> u64 {
+        self.every_ticks.saturating_sub(self.trail_ticks)
+    }
+
+    /// Whether it has failed to cover or to speak in time, given how long may pass for a length of interval.
+    fn is_late(&self, tick: Tick, allowed: impl Fn(u64) -> u64) -> bool {
+        tick > self.covered + allowed(self.every_ticks)
+            || self.trail_ticks > 0 && tick > self.heard + allowed(self.turn_ticks())
     }
 
     pub fn is_lagging(&self, tick: Tick) -> bool {
-        self.state == State::Down || tick > self.covered + self.patience_ticks()
+        self.state == State::Down || self.is_late(tick, |ticks| ticks + ticks.max(GRACE_TICKS))
     }
 
-    /// Whether the interval that it was to cover next is late, which is so a while before it lags.
-    pub fn is_overdue(&self, tick: Tick) -> bool {
-        tick > self.covered + self.every_ticks + GRACE_TICKS / 2
+    /// Whether its next request is late, which is so a while before it lags.
+    fn is_overdue(&self, tick: Tick) -> bool {
+        self.is_late(tick, |ticks| ticks + GRACE_TICKS / 2)
     }
 
     /// Whether it has spoken since the site was last away, and is not overdue.
@@ -161,7 +172,7 @@ impl Source {
     pub fn is_silent(&self, tick: Tick) -> bool {
         self.holder.is_none()
             || self.state == State::Stopping
-            || tick > self.heard + self.every_ticks + GRACE_TICKS / 2
+            || tick > self.heard + self.turn_ticks() + GRACE_TICKS / 2
     }
 
     pub fn is_held_by(&self, name: &str, shipper: Option<&str>) -> bool {

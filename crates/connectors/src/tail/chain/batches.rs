@@ -62,6 +62,9 @@ impl Chain {
                     self.loss = Some(Loss::Lines);
                 }
                 place.recent.note(&read, &self.format);
+                if Some(source.identity) == live {
+                    place.recent.note_head(&source.head()?, &self.format);
+                }
                 *quiet_since = None;
                 let unfinished;
                 (lines, unfinished) = assemble(&place.unfinished, read, &self.format);

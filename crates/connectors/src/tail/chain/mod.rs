@@ -40,7 +40,7 @@ pub type Claims<'a> = &'a dyn Fn(&Path, &Source, bool) -> bool;
 
 pub struct Chain {
     pub log: PathBuf,
-    format: LogFormat,
+    pub format: LogFormat,
     rotated: Rotated,
     /// Its cursors are in `links`.
     place: Place,
@@ -171,7 +171,7 @@ impl Chain {
             self.loss = self.loss.max(Some(loss));
         }
         self.links.retain(|link| link.source.is_some());
-        if live.is_some() && !is_unbroken && matches!(doubt, Some(Doubt::AfterBreak(_))) {
+        if live.is_some() && !is_unbroken && doubt.is_some_and(Doubt::is_after_break) {
             tracing::warn!(
                 "a break: the log was cut, edited or replaced, and no rotated file continues it; reading it from its \
                  start, so old lines that have no time count twice"
@@ -349,8 +349,11 @@ impl Chain {
     fn doubt_after_log(&self, listing: &Listing) -> io::Result<Option<Doubt>> {
         let Some(link @ Link { cursor, .. }) = self.links.last() else { return Ok(None) };
         Ok(match cursor.doubt {
-            unsettled @ Some(Doubt::AfterBreak(_)) if cursor.is_blank() => unsettled,
-            _ if link.has_vanished(listing, self.place.looked)? => Some(Doubt::AfterBreak(cursor.first_line)),
+            Some(unsettled) if unsettled.is_after_break() && cursor.is_blank() => Some(unsettled),
+            _ if link.has_vanished(listing, self.place.looked)? => {
+                let is_same_file = listing.live.as_ref().is_some_and(|it| it.identity == cursor.identity);
+                Some(if is_same_file { Doubt::AfterEmptying } else { Doubt::AfterBreak }(cursor.first_line))
+            }
             _ => Some(Doubt::AfterRotation(cursor.first_line)),
         })
     }
@@ -358,7 +361,7 @@ impl Chain {
     /// A new log is read from its start, unless it has replaced the old one and is a copy of it, as rsync makes.
     fn link_for_new_log(&mut self, mut live: Source, doubt: Option<Doubt>, head: &[u8]) -> io::Result<Link> {
         let mut cursor = Cursor::new(&live, head, doubt);
-        if let (Some(Doubt::AfterBreak(_)), Some(old)) = (doubt, self.links.last_mut())
+        if let Some(old) = self.links.last_mut().filter(|_| doubt.is_some_and(Doubt::is_after_break))
             && let Some(shared) = old.end_shared_with(&mut live)?.filter(Cursor::is_telling)
         {
             cursor = shared;

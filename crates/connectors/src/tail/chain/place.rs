@@ -93,15 +93,24 @@ impl Place {
 impl Chain {
     /// Begins in the log's file at a length that it once had. False if the log is no longer that file.
     pub fn begin_after(&mut self, identity: Identity, file_bytes: u64) -> io::Result<bool> {
-        self.begin(true)?;
-        let link = self.links.last_mut().filter(|it| it.cursor.identity == identity);
-        let Some(Link { cursor, source: Some(file), .. }) = link else { return Ok(false) };
-        if file_bytes > 0 && file.is_compressed()? {
-            // Its length says nothing of how much text it had.
-            (*cursor, self.loss) = (Cursor::at_end(file)?, Some(Loss::Lines));
-        } else if file_bytes > 0 {
-            *cursor = Cursor::within(file, file_bytes)?;
+        let Some(mut file) = Source::open(&self.log)?.filter(|it| it.identity == identity) else {
+            return Ok(false);
+        };
+        if self.is_empty() {
+            self.begin(true)?;
+            self.links.clear();
         }
+        let cursor = match (file_bytes, file.is_compressed()?) {
+            (0, _) => Cursor::new(&file, &file.head()?, None),
+            (_, false) => Cursor::within(&mut file, file_bytes)?,
+            // Its length says nothing of how much text it had.
+            (_, true) => {
+                self.loss = Some(Loss::Lines);
+                Cursor::at_end(&mut file)?
+            }
+        };
+        self.place.yielded = None;
+        self.links.push(Link::new(cursor, Some(file)));
         Ok(true)
     }
 
@@ -118,6 +127,7 @@ impl Chain {
                 if from_start { Cursor::new(&live, &live.head()?, None) } else { Cursor::at_end(&mut live)? };
             if !from_start {
                 self.place.recent.note(&live.last_lines()?.0, &self.format);
+                self.place.recent.note_head(&live.head()?, &self.format);
             }
             self.links.push(Link::new(cursor, Some(live)));
             self.surveyed = Some(Instant::now());

@@ -13,7 +13,7 @@ use super::{Chain, Claims, Link};
 use crate::tail::breaks::time_at_end;
 use crate::tail::cursor::Cursor;
 use crate::tail::rotations::{self, Names, Rotation, is_named_after, uncompressed};
-use crate::tail::source::{Fingerprint, Source};
+use crate::tail::source::{Fingerprint, Identity, Source};
 
 /// The file that a path leads to.
 pub(super) fn target_of(log: &Path) -> Option<String> {
@@ -82,6 +82,36 @@ impl Chain {
         yields
     }
 
+    /// Whether the file at the log's path has been taken for another log's copy.
+    pub fn has_yielded(&self) -> bool {
+        self.place.yielded.is_some()
+    }
+
+    /// The file at the log's path, if it is not followed here.
+    pub fn unfollowed_log(&self) -> Option<Identity> {
+        self.live_identity().filter(|live| !self.follows(*live))
+    }
+
+    /// Takes over the cursor of a file that has been renamed from another's log to this one, so that it is found after a restart.
+    pub fn take_over(&mut self, other: &mut Self, file: Identity) -> io::Result<()> {
+        let place = other.links.iter().position(|it| it.cursor.identity == file);
+        let (Some(place), Some(mut live)) = (place, Source::open(&self.log)?) else { return Ok(()) };
+        if other.live_identity() == Some(file)
+            || live.identity != file
+            || !other.links[place].cursor.is_held_by(&mut live)?
+        {
+            return Ok(());
+        }
+        if self.is_empty() && place + 1 == other.links.len() {
+            (self.place.recent, self.place.looked) = (other.place.recent.clone(), other.place.looked);
+            self.place.unfinished = std::mem::take(&mut other.place.unfinished);
+            self.place.carried = std::mem::take(&mut other.place.carried);
+        }
+        self.place.yielded = None;
+        self.links.push(Link { source: Some(live), ..other.links.remove(place) });
+        Ok(())
+    }
+
     /// Whether another log's chain must leave a file alone, as one that this chain reads or has read. Two logs may have
     /// the same lines, so for a file that `is_a_log` by its path, only a rotation's name makes its content count.
     pub fn claims(&self, path: &Path, file: &Source, is_a_log: bool) -> bool {
@@ -98,7 +128,7 @@ impl Chain {
         let is_named =
             is_named_after(path, &self.log) || self.rotated.patterns.iter().any(|it| it.matches_path(path));
         self.follows(file.identity)
-            || path == self.log && !self.is_empty()
+            || path == self.log && !self.is_empty() && !self.has_yielded()
             || (is_named || !is_a_log) && file.head().is_ok_and(is_known)
     }
 }

@@ -208,3 +208,27 @@ fn each_batch_of_a_backlog_stands_for_longer_than_a_slow_site_takes_over_it() {
         assert_covers_all_from(20, &sent);
     }
 }
+
+#[test]
+fn a_backlog_is_dated_by_the_fields_that_the_site_has_named() {
+    let (bench, mut follower) = away_for(40, &["a.log"]);
+    let (time_field, duration_field) = ("ts".into(), Some("took".into()));
+    follower.use_times(Some(safezone_ingest::TimeFields {
+        time_field,
+        duration_field,
+        duration_unit_ns: Some(1_000_000_000),
+    }));
+    follower.close().unwrap();
+    let now = safezone_net::machine_now().wall_ms / 1_000;
+    let line = |age: u64, took: u64| format!("{{\"ts\": {}, \"took\": {took}}}\n", now - age);
+    bench.write("a.log", line(35, 0).repeat(10) + &line(35, 34).repeat(100) + &line(0, 0).repeat(100));
+    assert_eq!(older_than(10, &send_all(&mut bench.start())), 10);
+}
+
+#[test]
+fn a_slow_request_and_its_retry_are_no_flush() {
+    let (bench, mut follower) = away_for(0, &["a.log"]);
+    bench.write("a.log", aged([400, 0]));
+    send_all(&mut follower);
+    assert_eq!(follower.state.timeline.trail_ms(), 0);
+}

@@ -211,3 +211,78 @@ fn a_log_that_is_lengthened_ahead_of_its_lines_is_read_as_they_come() {
         }
     }
 }
+
+#[test]
+fn a_log_that_is_renamed_to_another_match_goes_on_whenever_tail_restarts() {
+    for (from, to) in [("a/shop.log", "a/store.log"), ("a", "b")] {
+        for is_running in [true, false] {
+            let mut bench = Bench::given("@*/*.log");
+            fs::create_dir(bench.path("a")).unwrap();
+            let mut follower = bench.start();
+            bench.write("a/shop.log", numbered(0..200));
+            bench.drain(&mut follower);
+            bench.rename(from, to);
+            for turn in 1..4 {
+                if is_running {
+                    bench.drain(&mut follower);
+                }
+                bench
+                    .write(if to == "b" { "b/shop.log" } else { to }, numbered(200 * turn..200 * turn + 200));
+                follower = bench.start();
+                bench.assert_counts(&mut follower, 0..200 * turn + 200);
+                assert!(!follower.has_lost());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_log_that_begins_as_its_sibling_does_is_read_once_it_differs() {
+    for probes in [100, 1_000] {
+        let mut bench = Bench::given("@*.log");
+        let mut follower = bench.start();
+        for log in ["access.log", "access_8080.log"] {
+            bench.write(log, numbered(0..probes));
+            bench.drain(&mut follower);
+        }
+        for turn in 0..3 {
+            bench.drain(&mut follower);
+            bench.write("access_8080.log", numbered(probes + turn..probes + turn + 1));
+        }
+        assert_eq!(bench.drain(&mut follower).split(' ').count(), 2 * probes as usize + 3);
+    }
+}
+
+#[test]
+fn a_log_that_comes_and_is_rotated_during_a_stop_is_read() {
+    let mut bench = Bench::given("@*.log");
+    bench.write_old("gone.log.1");
+    bench.start().close().unwrap();
+    bench.write("new.log.1", "a\n");
+    let mut follower = bench.start();
+    bench.drain(&mut follower);
+    bench.write("new.log", "b\n");
+    assert_eq!(bench.drain(&mut follower), "a b");
+}
+
+#[test]
+fn a_flush_into_a_log_that_has_just_been_emptied_is_sent() {
+    let (mut bench, mut follower) = Bench::having_sent(numbered(0..100) + &numbered(200..210));
+    bench.cut(0);
+    bench.drain(&mut follower);
+    bench.write("log", numbered(100..200));
+    bench.assert_counts(&mut follower, 0..210);
+}
+
+#[test]
+fn a_large_directory_is_listed_again_as_soon_as_it_changes() {
+    let (bench, listings) = (Bench::new(), crate::tail::listings::Listings::default());
+    (0..300).for_each(|nth| bench.write(&format!("{nth}.log"), ""));
+    File::open(bench.path("")).unwrap().set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+    let count = || listings.beginning(&bench.path(""), OsStr::new("7.")).unwrap().len();
+    assert_eq!([count(), count()], [1, 1]);
+    for nth in 2..5 {
+        bench.write(&format!("7.log.{nth}"), "");
+        assert_eq!(count(), nth);
+    }
+}

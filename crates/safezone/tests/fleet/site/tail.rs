@@ -317,3 +317,20 @@ async fn await_metric(cluster: &Cluster, line: &str) {
     };
     wait_until(line, PATIENCE, is_there).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_tail_that_is_told_to_stop_first_sends_what_its_log_holds() {
+    use rustix::process::{Pid, Signal, kill_process};
+    let (cluster, _) = killed_in_a_batch("1MiB", "{\"x\": 1}\n").await;
+    let mut log = fs::File::options().append(true).open(cluster.dir().join("access.log")).unwrap();
+    let mut write =
+        |x: i64| std::io::Write::write_all(&mut log, format!("{{\"x\": {x}}}\n").as_bytes()).unwrap();
+    let has = async |x: i64| sealed(&cluster).await.filter(|(_, [_, sum])| *sum >= x);
+    let mut tail = start_tail(&cluster);
+    write(10);
+    wait_until("the first lines are in", PATIENCE, async || has(11).await).await.unwrap();
+    write(100);
+    kill_process(Pid::from_child(&tail), Signal::TERM).unwrap();
+    assert!(tail.wait().unwrap().success());
+    wait_until("the last line is in", PATIENCE, async || has(111).await).await.unwrap();
+}

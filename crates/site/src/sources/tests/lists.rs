@@ -163,3 +163,17 @@ fn a_site_that_has_lost_an_empty_list_is_safe_again_with_any_leader() {
         assert!(rig.is_safe());
     }
 }
+
+#[test]
+fn a_new_disk_that_meets_its_leader_only_after_a_window_waits_for_the_list() {
+    for is_late in [false, true] {
+        let (mut rig, mut link) = (Rig::new(COUNT), Link::new());
+        rig.sources.expect_leader();
+        rig.serve(if is_late { 70 } else { 5 }, 0..2);
+        rig.sources.meet_leader();
+        rig.serve(60, 0..2);
+        assert_eq!(rig.is_safe(), !is_late);
+        link.serve(&mut rig, 3, 0..2);
+        assert!(rig.is_safe());
+    }
+}

@@ -135,3 +135,21 @@ fn a_dead_source_that_was_saved_with_no_share_is_weighed_again() {
     rig.step();
     assert_eq!([rig.state("large"), rig.state("small")], [Some(SourceState::Awaited), Some(SourceState::Up)]);
 }
+
+#[test]
+fn a_source_whose_intervals_trail_lags_as_soon_as_any_other_once_it_is_silent() {
+    let mut rig = Rig::new(COUNT);
+    let speak = |rig: &mut Rig| {
+        rig.request(
+            "source=a&every_ms=42500&trail_ms=40000&from_age_ms=41000&to_age_ms=40000",
+            Some(rig.lines(10)),
+        )
+    };
+    rig.run(29, speak);
+    rig.restart(0);
+    rig.run(2, |_| {});
+    assert!(rig.is_safe());
+    rig.run(10, speak);
+    rig.run(5, |_| {});
+    assert!(!rig.is_safe());
+}
