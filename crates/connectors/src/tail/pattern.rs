@@ -82,17 +82,26 @@ impl Logs {
             let plain = PathBuf::from(uncompressed(file.to_str()?));
             let is_compressed =
                 is_match(&plain) && (!is_match(file) || known.contains(&plain) || plain.is_file());
-            // A log may have come and been rotated, and have no successor yet.
-            let name = plain.file_name()?.to_str()?;
-            let mut stems = name.match_indices(SEPARATORS).map(|(end, _)| file.with_file_name(&name[..end]));
-            let found = Some(if is_compressed { plain.clone() } else { file.clone() }).filter(is_match);
-            found.or_else(|| stems.find(|log| is_match(log) && rotated.is_of(file, log) && !log.exists()))
+            Some(if is_compressed { plain } else { file.clone() }).filter(is_match)
         };
         let mut logs = Vec::from_iter(files.iter().filter_map(log_of));
         // Of two hard links, the one with the longer name has the date.
         logs.sort_by_cached_key(|log| (log.is_symlink(), Reverse(log.as_os_str().len())));
         let mut inodes = HashSet::new();
         logs.retain(|log| log.metadata().map_or(true, |it| inodes.insert((it.dev(), it.ino()))));
+        // A log may have come and been rotated, and have no successor yet. Not so if a link among the logs leads to such a file.
+        let former_name = |file: &PathBuf| {
+            let name = file.file_name()?.to_str()?;
+            let mut stems = name.match_indices(SEPARATORS).map(|(end, _)| file.with_file_name(&name[..end]));
+            stems.find(|log| is_match(log) && rotated.is_of(file, log) && !log.exists())
+        };
+        let is_linked =
+            |file: &PathBuf| file.metadata().is_ok_and(|it| inodes.contains(&(it.dev(), it.ino())));
+        let gone =
+            files.iter().filter(|it| log_of(it).is_none()).filter_map(|it| Some((it, former_name(it)?)));
+        let gone = Vec::from_iter(gone);
+        let linked = BTreeSet::from_iter(gone.iter().filter(|(file, _)| is_linked(file)).map(|(_, log)| log));
+        logs.extend(gone.iter().map(|(_, log)| log).filter(|log| !linked.contains(log)).cloned());
         let is_rotation = |file: &PathBuf| {
             let mut others =
                 logs.iter().chain(known).filter(|it| it.as_os_str().len() < file.as_os_str().len());

@@ -22,7 +22,7 @@ use crate::inbox::{Inquiry, Outcome, Refusal, Submission};
 use crate::keys::{FlawCounts, Key, Receipt};
 use crate::lock;
 use crate::log::columns;
-use crate::sources::{Claim, Delivery, Lines};
+use crate::sources::{Claim, Delivery, KeyCounts, Lines};
 use crate::window::Pane;
 
 /// How often a body is read afresh because the rules changed under it.
@@ -353,7 +353,10 @@ impl Api {
         // A line that cannot be read has no weight, so it stands for as many records as the others do.
         let rejected = flaws.rejected as u64 * (offered / records.max(1)).max(1);
         let taken = weight_of(&batch);
-        let lines = Lines::new(&rules, taken, pane.counted(&rules)).with_flaws(rejected, offered - taken);
+        let mut lines = Lines::new(&rules, taken, pane.counted(&rules)).with_flaws(rejected, offered - taken);
+        if upload.claim.is_some() {
+            lines.keys = KeyCounts::of(&rules, &batch);
+        }
         let delivery = Delivery {
             claim: upload.claim.clone(),
             lines: Some(lines).filter(|_| !is_bygone),

@@ -50,6 +50,7 @@ impl Sources {
         tracing::info!(source = name, "a source has been retired");
         self.holes.retain(|hole| hole.source != source.id);
         self.old_holes.retain(|hole| hole.source != source.id);
+        self.customers.forget(source.id);
         self.note_departure();
         self.retired.extend(source.processes().last());
         self.retired.drain(..self.retired.len().saturating_sub(MAX_RETIRED));

@@ -4,6 +4,7 @@
 //! stretch that a source has not covered. All input with no name is one more source, whose only holes are the site's own downtime.
 //! A rule has a gap wherever the holes together lack more than `source_tolerance` of its records.
 
+mod customers;
 mod holes;
 mod listing;
 mod namesakes;
@@ -26,6 +27,8 @@ use safezone_protocol::{Now, TICK_MS, Tick};
 use safezone_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
+pub use self::customers::KeyCounts;
+use self::customers::{Customers, Lagging};
 use self::holes::Hole;
 pub use self::listing::Progress;
 pub use self::notice::{Claim, Notice, State};
@@ -134,6 +137,11 @@ pub struct Sources {
     /// Whether a leader is expected, as it is by a site's daemon.
     #[serde(skip)]
     expects_leader: bool,
+    #[serde(skip)]
+    customers: Customers,
+    /// As of the last sealed tick.
+    #[serde(skip)]
+    lagging: Lagging,
     #[serde(skip)]
     pending: VecDeque<Pending>,
     #[serde(skip)]
@@ -252,6 +260,7 @@ impl Sources {
         let usual = weights.as_ref().map_or(0.0, |it| it.records_per_tick());
         let lines = lines.unwrap_or_default();
         weights.into_iter().for_each(|weights| weights.add(&lines));
+        lines.keys.iter().for_each(|keys| self.customers.add(tick, id, keys, &self.lagging));
         for (window_ticks, turned_away) in &mut self.turned_away {
             // A named source's old batch leaves its newer time uncovered. Nothing else shows that a nameless one is behind.
             turned_away.add(tick, id, &lines, is_nameless && age_ticks >= *window_ticks, usual);
@@ -362,6 +371,7 @@ impl Sources {
         }
         let named = self.by_name.values_mut().flat_map(|it| &mut it.weights);
         named.chain([&mut self.nameless.weights]).for_each(|weights| weights.keep_only(rules));
+        self.customers.keep_only(rules);
         let old = std::mem::take(&mut self.turned_away);
         for window in rules.rules().iter().map(safezone_rules::Rule::shortest_window_ticks) {
             let nearest =

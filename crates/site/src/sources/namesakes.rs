@@ -169,6 +169,7 @@ impl Sources {
         super::cover(&mut self.holes, kept, from, dropped.covered);
         let holes = self.holes.iter_mut().chain(&mut self.old_holes);
         holes.filter(|hole| hole.source == dropped.id).for_each(|hole| hole.source = kept.id);
+        self.customers.join(kept.id, dropped.id);
         self.pending.iter_mut().filter(|it| it.source == dropped.id).for_each(|it| it.source = kept.id);
         self.note_news();
         Some(dropped)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use safezone_protocol::source_lists::{self, SourceState};
-use safezone_protocol::{Caveat, Gap, SealedTick, SourcesSummary, TICK_MS, Tick, may_fire_on_silence};
+use safezone_protocol::{Caveat, Gap, Part, SealedTick, SourcesSummary, TICK_MS, Tick, may_fire_on_silence};
 use safezone_rules::{Rule, RuleSet};
 
 use super::holes::{self, Hole, Stretch, exceeds};
@@ -36,6 +36,7 @@ impl Sources {
         self.take_in(tick);
         self.find_successors(tick);
         self.pass_time(tick, rules);
+        self.find_owners(tick, rules);
         let mut awaited = BTreeSet::new();
         let mut of_rule = |rule| {
             self.weigh(rules, rule, tick);
@@ -173,6 +174,42 @@ impl Sources {
         }
     }
 
+    /// Notes which lagging sources had customers of their own, as each begins to lag and then once a second.
+    fn find_owners(&mut self, tick: Tick, rules: &RuleSet) {
+        let lagging = self.by_name.values().filter(|it| it.standing(tick) == Standing::Lagging);
+        let before = std::mem::replace(&mut self.lagging, lagging.map(|it| (it.id, it.covered)).collect());
+        if before.keys().eq(self.lagging.keys())
+            && (before.is_empty() || !tick.0.is_multiple_of(1_000 / TICK_MS))
+        {
+            return;
+        }
+        let (owners, mut is_news) = (self.customers.owners(tick, &self.lagging), false);
+        for source in self.by_name.values_mut() {
+            let was_owner = |rule: &Rule| source.owns_customers.contains(&rule.sums_fingerprint);
+            let keyed =
+                rules.rules().iter().filter(|rule| rule.is_keyed() && self.lagging.contains_key(&source.id));
+            let owned =
+                keyed.filter(|rule| owners.has(rules, rule, source.id).unwrap_or_else(|| was_owner(rule)));
+            let owned = BTreeSet::from_iter(owned.map(|rule| rule.sums_fingerprint));
+            is_news |= owned != source.owns_customers;
+            source.owns_customers = owned;
+        }
+        if is_news {
+            self.note_news();
+        }
+    }
+
+    /// A gap concerns every customer of a rule, so no smaller one can keep a lagging source's own customers from being SAFE.
+    /// Under a rule that fires on silence it lacks all of the records, as it does all of theirs.
+    fn gap_of_owners(&self, rule: &Rule, tick: Tick, is_safe: bool) -> Option<Gap> {
+        let share = |it: &Source| it.share(rule.sums_fingerprint).filter(|share| *share > 0.0);
+        let owners = self.by_name.values().filter(|it| it.owns_customers.contains(&rule.sums_fingerprint));
+        let (covered, share) =
+            owners.filter_map(|it| Some((it.covered, share(it)?))).min_by_key(|it| it.0)?;
+        let part = if may_fire_on_silence(rule) { Part::WHOLE } else { is_safe.then(|| Part::of(share))? };
+        Some(Gap { from: covered.min(tick - 1) + 1, through: tick, is_growing: true, part, ..Gap::WHOLE })
+    }
+
     /// The lagging sources that a rule waits for, which is none while they are within the tolerance.
     fn awaited_for(&self, rules: &RuleSet, rule: &Rule, tick: Tick) -> Vec<u64> {
         let lagging = self.by_name.values().filter(|it| it.is_lagging(tick) && !it.is_leaving);
@@ -228,6 +265,7 @@ impl Sources {
         };
         gaps.retain(|gap| gap.is_growing || is_in_a_window(gap));
         holes::shorten(&mut gaps, Tick(rule.span_at(tick.0).start));
+        gaps.extend(self.gap_of_owners(rule, tick, !gaps.iter().any(Gap::forbids_safe)));
         let turned_away = self.turned_away.get(&window_ticks).into_iter();
         let turned_away = turned_away.flat_map(|it| it.gaps(key, tick - window_ticks, tick, tolerance));
         gaps.extend(turned_away.filter(|gap| gap.is_growing || is_in_a_window(gap)));
@@ -265,6 +303,9 @@ impl Sources {
                 (false, _) => (SourceState::Up, None),
                 (true, true) => (SourceState::Leaving, Some(rules.unseen_for_ms())),
                 (true, false) if awaited.contains(&source.id) => (SourceState::Awaited, None),
+                (true, false) if source.owns_customers.iter().any(|it| source.share(*it) > Some(0.0)) => {
+                    (SourceState::Awaited, Some(rules.source_policy().expiry_ms))
+                }
                 (true, false) => (SourceState::Tolerated, Some(rules.source_policy().expiry_ms)),
             };
             match (std::mem::replace(&mut source.listed, listed), listed) {

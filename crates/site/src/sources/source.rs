@@ -1,5 +1,7 @@
 //! One named source.
 
+use std::collections::BTreeSet;
+
 use safezone_protocol::source_lists::SourceState;
 use safezone_protocol::{TICK_MS, Tick};
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,9 @@ pub(super) struct Source {
     /// If so, its shares among those that stay.
     #[serde(skip)]
     pub present_shares: Shares,
+    /// While it lags: the keyed rules under which it had most of some customer's records, by the fingerprints of their sums.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub owns_customers: BTreeSet<u64>,
     /// Whether it [kept its pace](Self::keeps_pace) at the last sealed tick.
     #[serde(skip)]
     pub kept_pace: bool,
@@ -119,6 +124,7 @@ impl Source {
             shares: Shares::new(),
             has_lost_peers: false,
             present_shares: Shares::new(),
+            owns_customers: BTreeSet::new(),
             kept_pace: false,
             listed: SourceState::Awaited,
         }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use safezone_rules::{Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
+use super::customers::KeyCounts;
 use super::tally::Tally;
 
 /// What a source usually brings is counted over this long.
@@ -28,6 +29,8 @@ pub struct Lines {
     pub late: u64,
     /// For each rule: the fingerprint of its sums, its longest window, and the records that count for it.
     by_rule: Vec<(u64, u64, u64)>,
+    /// Whose records they are, if a named source has brought them.
+    pub keys: Vec<KeyCounts>,
 }
 
 impl Lines {

@@ -242,7 +242,7 @@ fn a_log_that_begins_as_its_sibling_does_is_read_once_it_differs() {
         let mut bench = Bench::given("@*.log");
         let mut follower = bench.start();
         for log in ["access.log", "access_8080.log"] {
-            bench.write(log, numbered(0..probes));
+            bench.write(log, numbered(0..probes).replace(',', "-"));
             bench.drain(&mut follower);
         }
         for turn in 0..3 {

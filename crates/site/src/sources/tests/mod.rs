@@ -1,3 +1,4 @@
+mod fleets;
 mod lists;
 mod namesakes;
 mod oracle;
