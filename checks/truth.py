@@ -72,7 +72,9 @@ class Truth:
         """For each tick, the requests and the errors in the window. With no customer, those of all."""
         sent = ((ack["answer"], self.record["body"][ack["body"]]["requests"]) for site in sites for ack in self.acks[site])
         oracle = Oracle(2, ((customer, answer["tick"], counts, answer.get("dated_tick")) for answer, body in sent for name, counts in body.items() if customer in (None, name)))
-        return {tick: oracle.sums([customer], tick, self.window_ms // TICK_MS) for tick in self.ticks}
+        # The load and the streams go on for a while after the trial's end.
+        last_ms = max([self.ended, *(event["at"] for event in self.record["event"])])
+        return {tick: oracle.sums([customer], tick, self.window_ms // TICK_MS) for tick in range(self.ticks.start, int(last_ms / TICK_MS))}
 
     def first_tick_of(self, customer):
         """Nobody can know of a key before its first record."""
