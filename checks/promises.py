@@ -21,6 +21,16 @@ from truth import Truth
 from verdicts import summary
 
 RECORD = "record.jsonl.gz"
+JUDGES = judge.JUDGES | judge_options.JUDGES
+# The short trial stages no occasion for these. A whole run must have one for every judge.
+NOT_IN_SHORT = {
+    "a_lost_edit_is_never_taken_for_calm",
+    "the_wait_of_a_key_shows_as_pending",
+    "a_new_rule_is_decided_within_3_s",
+    "a_lost_disk_may_have_held_a_silent_key",
+    "a_missing_site_is_one_alert",
+    "pages_open_and_end_by_both_values",
+}
 
 
 def arguments():
@@ -75,19 +85,27 @@ def diagnosis(record, truth, at):
 
 
 def report(folder):
-    """The lines to print, and how many checks of each judge failed."""
+    """The lines to print, how many checks of each judge failed, and the judges that made any."""
     if not (folder / RECORD).exists():
-        return [f"{folder.name}: BROKEN, it left no record"], {"record": 1}
+        return [f"{folder.name}: BROKEN, it left no record"], {"record": 1}, set()
     record = Record.load(folder / RECORD)
     truth = Truth(record)
-    lines, broken = [f"{folder.name}, seed {record.setup['seed']}"], {}
+    lines, broken, tried = [f"{folder.name}, seed {record.setup['seed']}"], {}, set()
     lines += [f"  {line}" for line in circumstances(record, truth)]
-    for check, promise in (judge.JUDGES | judge_options.JUDGES).items():
+    for check, promise in JUDGES.items():
         title = f"{promise:<6}{check.__name__.replace('_', ' ')}"
-        more, complaints = summary(title, check(record, truth), lambda at: f"at {at:.0f}, near: {diagnosis(record, truth, at)}")
+        checks = list(check(record, truth))
+        more, complaints = summary(title, checks, lambda at: f"at {at:.0f}, near: {diagnosis(record, truth, at)}")
         lines += more
         broken[check.__name__] = len(complaints)
-    return lines, broken
+        if checks:
+            tried.add(check.__name__)
+    return lines, broken, tried
+
+
+def idle_judges(tried, is_short):
+    """A judge that has checked nothing has shown nothing, so it fails the run."""
+    return sorted({check.__name__ for check in JUDGES} - tried - (NOT_IN_SHORT if is_short else set()))
 
 
 def main():
@@ -96,11 +114,14 @@ def main():
     folders = sorted((path for path in out.iterdir() if path.is_dir()), reverse=True)
     with multiprocessing.Pool(cores) as pool:
         reports = pool.map(report, folders, chunksize=1)
-    for lines, _ in reversed(reports):
+    for lines, *_ in reversed(reports):
         print("\n".join(lines), flush=True)
-    broken = sum(count for _, counts in reports for count in counts.values())
+    broken = sum(count for _, counts, _ in reports for count in counts.values())
+    for name in [] if args.trial else idle_judges({name for *_, tried in reports for name in tried}, args.short):
+        print(f"BROKEN: {name.replace('_', ' ')} has checked nothing")
+        broken += 1
     if not args.short:
-        records = [(folder / RECORD, counts) for folder, (_, counts) in zip(folders, reports) if (folder / RECORD).exists()]
+        records = [(folder / RECORD, counts) for folder, (_, counts, _) in zip(folders, reports) if (folder / RECORD).exists()]
         print("mutated records")
         for mutation, outcome in mutations.outcomes(records, cores).items():
             print(f"  {mutation.__name__.replace('_', ' '):<57}{({True: 'caught', False: 'MISSED', None: 'not tried'})[outcome]}")
