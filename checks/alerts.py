@@ -93,14 +93,14 @@ class Alert:
 
     def debts(self, fires, sites=None):
         """Each span of time that begins as a tick ends, and for which the value stays on that side up to the deadline."""
-        deadline_ms = self.deadline_ms(fires)
         for tick, last in self.spell_ends(fires, sites).items():
-            if last >= tick + deadline_ms // TICK_MS:
-                yield (tick + 1) * TICK_MS, (tick + 1) * TICK_MS + deadline_ms
+            end = self.truth.stalls.after((tick + 1) * TICK_MS, self.deadline_ms(fires))
+            if (last + 1) * TICK_MS >= end:
+                yield (tick + 1) * TICK_MS, end
 
     def is_owed(self, fires, sent, at):
         """Whether an answer that was asked for and given at these times had to show that side."""
-        start = sent - self.deadline_ms(fires) - TICK_MS
+        start = self.truth.stalls.before(sent, self.deadline_ms(fires)) - TICK_MS
         if self.spell_ends(fires).get(int(start / TICK_MS), 0) < int(at / TICK_MS):
             return False
         # Coordinators that cannot work may answer 503, but never with an old status. Only a wait may have started again.

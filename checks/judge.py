@@ -48,7 +48,7 @@ def waits(record, truth):
     for rule in workload.RULES:
         for tick in truth.ticks:
             start, due = (tick + 1) * TICK_MS, truth.steady_status(rule, tick)
-            span = (start, start + PROMISE_MS)
+            span = (start, truth.stalls.after(start, PROMISE_MS))
             if due not in ("SAFE", "FIRING") or not (truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span)):
                 continue
             yield rule, tick, due, truth.alert(rule, ()).wait_ms(start, lambda status: is_due(truth, due, status, *span))
@@ -56,7 +56,8 @@ def waits(record, truth):
 
 def alerts_come_within_3_s(record, truth):
     for rule, tick, due, wait_ms in waits(record, truth):
-        yield verdict((tick + 1) * TICK_MS, wait_ms <= PROMISE_MS, f"{rule}: {due} came after {wait_ms:.0f} ms")
+        start = (tick + 1) * TICK_MS
+        yield verdict(start, start + wait_ms <= truth.stalls.after(start, PROMISE_MS), f"{rule}: {due} came after {wait_ms:.0f} ms")
 
 
 def partial_findings_come_within_3_s(record, truth):
@@ -65,18 +66,18 @@ def partial_findings_come_within_3_s(record, truth):
             alert, rest = truth.alert(name, ()), truth.sites - {site := outage["node"]}
             sides = [workload.status_of(rule, workload.value_of(rule, truth.sums(tick, rest))) for tick in range(ticks.start, ticks.stop + 31)]
             for nth, tick in enumerate(ticks):
-                start, end = (tick + 1) * TICK_MS, (tick + 1) * TICK_MS + PROMISE_MS
-                if set(sides[nth : nth + 31]) in ({"SAFE"}, {"FIRING"}) and truth.coordinators_can_work(start, end):
+                start, end = (tick + 1) * TICK_MS, truth.stalls.after((tick + 1) * TICK_MS, PROMISE_MS)
+                if end <= outage["up"] and set(sides[nth : int(end // TICK_MS) - ticks.start]) in ({"SAFE"}, {"FIRING"}) and truth.coordinators_can_work(start, end):
                     wait_ms = alert.wait_ms(start, lambda status: (status.get("partial") or {}).get("across") == (sides[nth] == "FIRING"))
-                    if sides[nth] == "FIRING" and wait_ms > PROMISE_MS and alert.may_be_explained(outage, start, end):
+                    if sides[nth] == "FIRING" and wait_ms > end - start and alert.may_be_explained(outage, start, end):
                         # Then there need be no finding, but one that is not across must go.
                         wait_ms = alert.wait_ms(start, lambda status: status["status"] == "UNCERTAIN" and (partial_is_across(status) or not status.get("partial")))
-                    yield verdict(start, wait_ms <= PROMISE_MS, f"{name} without {site} is {sides[nth]}, and that came after {wait_ms:.0f} ms")
+                    yield verdict(start, wait_ms <= end - start, f"{name} without {site} is {sides[nth]}, and that came after {wait_ms:.0f} ms")
 
 
 def a_new_rule_is_decided_within_3_s(record, truth):
     for applied in record["apply"]:
-        span = (applied["sent"], applied["at"] + PROMISE_MS)
+        span = (applied["sent"], truth.stalls.after(applied["at"], PROMISE_MS))
         if span[1] < truth.ended and truth.fleet_is_whole(*span) and truth.coordinators_can_work(*span):
             if truth.may_lack_an_edit(*span):
                 # No site runs a new rule meanwhile, and its ticket is owed. The edit must be taken all the same.
@@ -91,7 +92,7 @@ def a_new_rule_is_decided_within_3_s(record, truth):
 def no_old_status_is_served(record, truth):
     """Whatever has become of the coordinators: they may answer 503, but not with the wrong side."""
     for poll in answered_polls(record):
-        said, start = poll["status"]["status"], poll["sent"] - PROMISE_MS
+        said, start = poll["status"]["status"], truth.stalls.before(poll["sent"], PROMISE_MS)
         if poll["rule"] in workload.RULES and said != "UNCERTAIN" and truth.fleet_is_whole(start - TICK_MS, poll["at"]):
             due = truth.steady_status(poll["rule"], int(start / TICK_MS) - 1)
             is_back = truth.statuses[poll["rule"]].get(int(poll["at"] / TICK_MS), said) == said
@@ -100,7 +101,7 @@ def no_old_status_is_served(record, truth):
 
 def some_replica_answers(record, truth):
     answers = (poll["at"] for poll in answered_polls(record) if truth.began < poll["at"] < truth.ended)
-    return answers_come([truth.began, *answers, truth.ended], lambda *span: not truth.coordinators_can_work(*span))
+    return answers_come([truth.began, *answers, truth.ended], lambda *span: not truth.coordinators_can_work(*span), truth.stalls.after)
 
 
 def acknowledgements_hold(record, truth):
@@ -299,6 +300,8 @@ def a_healthy_fleet_is_never_uncertain(record, truth):
         # A stream may hand on a change late, so an event is judged at the time of its change.
         at = sighting.get("sent") or status["changed_at_unix_ms"]
         span = (at - PROMISE_MS, sighting["at"])
+        if truth.stalls.within(*span):
+            continue  # The sites were truly silent. The judges of deadlines say by when the status must be back.
         # A rule with a long `for` sees the trial's first records at a heartbeat.
         first_at = truth.began + (truth.lease_ms + PROMISE_MS if alert.rule.for_s * 1000 >= truth.lease_ms else 0)
         if alert.rule is not workload.ADDED and first_at <= at < truth.ended and truth.fleet_is_whole(*span, alert.sites) and truth.coordinators_can_work(*span):
@@ -323,7 +326,7 @@ def a_lost_edit_is_never_taken_for_calm(record, truth):
             is_replaced = any(int(incident or 0) > int(word["labels"].get("incident", 1 << 63)) for incident in left_open(own, word["at"]))
             yield verdict(word["at"], word["fires"] or was_over or is_replaced, f"the store lacks an edit, yet {word['labels']} resolved")
     for poll in answered_polls(record):
-        span = (poll["sent"] - 2 * PROMISE_MS, poll["at"])
+        span = (truth.stalls.before(poll["sent"], 2 * PROMISE_MS), poll["at"])
         if is_behind(poll["status"]) and truth.lacks_an_edit(*span) and truth.coordinators_can_work(*span):
             tickets = {str(turn["labels"]): turn["fires"] for turn in record["alertmanager_turn"] if turn["at"] <= poll["at"] and turn["labels"]["alertname"] == "SafezoneUncertain"}
             yield verdict(poll["sent"], any(tickets.values()), "the store lacks an edit, and Alertmanager has no ticket")
@@ -337,7 +340,7 @@ def lasting_sides(truth, rule):
     alert = truth.alert(rule, ())
     events = alert.events
     for event, following in zip(events, events[1:]):
-        side, deadline = event["status"]["status"], event["at"] + PROMISE_MS
+        side, deadline = event["status"]["status"], truth.stalls.after(event["at"], PROMISE_MS)
         # A receiver may hear of the next change before a stream does. Two beats are just 3 s, so that is often within a moment of the deadline.
         if side != "UNCERTAIN" and deadline <= following["status"]["changed_at_unix_ms"] and truth.coordinators_can_work(event["at"], deadline):
             of_page = "FIRING" if open_incident(event["status"]) else "SAFE"
@@ -372,8 +375,10 @@ def left_open_at_alertmanager(truth, words, deadline):
     """A leader that takes over from one that had yet to show a page for 2 s shows it for 2 s itself, before it resolves it."""
     def is_resolved_in_time(incident):
         paged = next(word["at"] for word in words if word["labels"].get("incident") == incident)
-        losses = [it["began"] for it in truth.outages("coordinator", paged - PROMISE_MS, paged + SHOWN_MS + 1000) if it["began"] >= paged - PROMISE_MS]
-        return bool(losses) and incident not in left_open(words, max(losses) + PROMISE_MS + SHOWN_MS)
+        span = (paged - PROMISE_MS, paged + SHOWN_MS + 1000)
+        losses = [it["began"] for it in truth.outages("coordinator", *span)] + [began for began, _ in truth.stalls.within(*span)]
+        losses = [began for began in losses if began >= span[0]]
+        return bool(losses) and incident not in left_open(words, truth.stalls.after(max(losses), PROMISE_MS + SHOWN_MS))
 
     return {incident: at for incident, at in left_open(words, deadline).items() if not is_resolved_in_time(incident)}
 
@@ -405,7 +410,7 @@ def pages_follow_incidents(record, truth, alert, pages, statuses):
             if holds and fires and incident != str(epoch) and page is not reworded.get(incident):
                 # After an outage, an open alert is paged again at its next finding that is across.
                 at = status["changed_at_unix_ms"]
-                holds = truth.lost_store(0, at) or any(truth.outages(role, at - FINDS_OUT_MS, at) for role in ("coordinator", "etcd"))
+                holds = truth.lost_store(0, at) or truth.may_have_failed_over(at - FINDS_OUT_MS, at)
             yield verdict(page["at"], holds, f"a page rests on the change {status}: {page['page']}")
 
 
@@ -421,7 +426,7 @@ def no_page_is_lost_or_made_up(record, truth):
         # A new leader repeats the pages whose delivery was not recorded. Each is the last of its alert, and was
         # delivered during an outage or just before one.
         is_handed_over = at and last_of_alert[labels] == name
-        is_handed_over = is_handed_over and any(truth.outages(role, at, min(page["at"], at + PROMISE_MS)) for role in ("coordinator", "etcd"))
+        is_handed_over = is_handed_over and truth.may_have_failed_over(at, min(page["at"], at + PROMISE_MS))
         yield verdict(page["at"], before == nth - 1 or is_handed_over or truth.lost_store(at, page["at"]), f"{name} came again after other pages")
         last_seen[name], last_of_alert[labels] = (nth, page["at"]), name
 

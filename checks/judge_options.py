@@ -86,7 +86,7 @@ def maintenance_excuses_a_site(record, truth):
             if not (outage["began"] < poll["sent"] < outage["back"] + PROMISE_MS and truth.is_in_maintenance(site, outage["began"], poll["at"])):
                 continue
             alert = truth.alert_of(status)
-            if site in alert.sites and truth.fleet_is_whole(*span, alert.sites - {site}) and truth.coordinators_can_work(*span):
+            if site in alert.sites and truth.fleet_is_whole(*span, alert.sites - {site}) and truth.coordinators_can_work(*span) and not truth.stalls.within(*span):
                 is_surely_away = outage["down"] + truth.lease_ms + SKEW_MS < poll["sent"] and poll["at"] < outage["up"]
                 holds = alert.is_certain_enough(status, *span) and (site in status["excluded_sites"] or not is_surely_away)
                 yield verdict(poll["sent"], holds, f"{site} is away for maintenance, yet {status}")
@@ -192,7 +192,7 @@ def safe_answers(record, truth):
 
 def waits_are_shown(record, truth, of_keys):
     for alert, poll in safe_answers(record, truth):
-        start = poll["sent"] - truth.lease_ms - PROMISE_MS
+        start = truth.stalls.before(poll["sent"], truth.lease_ms + PROMISE_MS)
         if alert.rule.for_s and bool(alert.customer) == of_keys and alert.spell_ends(True).get(int(start / TICK_MS), 0) >= poll["at"] // TICK_MS:
             if truth.fleet_is_whole(start, poll["at"], alert.sites) and truth.coordinators_can_work(start, poll["at"]):
                 yield verdict(poll["sent"], poll["status"]["pending_since_tick"], f"{alert} has been across for a lease and 3 s, and is not pending")
@@ -236,7 +236,7 @@ def each_group_and_partial_finding_is_paged(record, truth):
     for alert in truth.plain_alerts + truth.option_alerts + added:
         # A receiver may hear of the next change before a stream does.
         for event, until in zip(alert.events, [*(event["status"]["changed_at_unix_ms"] for event in alert.events[1:]), truth.ended]):
-            status, start, deadline = event["status"], event["at"], event["at"] + PROMISE_MS
+            status, start, deadline = event["status"], event["at"], truth.stalls.after(event["at"], PROMISE_MS)
             if deadline > min(until, truth.ended) or not truth.coordinators_can_work(start, deadline):
                 continue
             if alert in added and may_be_removed(record, alert.name, status["changed_at_unix_ms"], deadline):
@@ -266,6 +266,17 @@ def only_the_rules_part_a_page_from_its_status(record, truth):
                 yield verdict(event["at"], unseen.explain_the_page(alert, status), f"no unseen site explains the incident of {status}")
                 if status["status"] == "SAFE":
                     yield verdict(event["at"], unseen.is_held_in_time(alert, status, min(until, truth.ended)), f"the page is not held a lease after {status}")
+
+
+def pages_open_and_end_by_both_values(record, truth):
+    """While a site is unseen or has a hole, the seen value alone opens no page, and ends none."""
+    for alert in truth.plain_alerts + truth.option_alerts:
+        for before, event, _, fires in owed_pages(alert.events):
+            status = event["status"]
+            if before is not event and status["cut_tick"] in truth.ticks and not (open_incident(before["status"]) and open_incident(status)):
+                given = unseen.turns(alert, status, None if fires else before["status"]["incident"]["started_at_unix_ms"])
+                if given is not None:
+                    yield verdict(event["at"], fires in given, f"the filled value {'opens' if fires else 'ends'} no page at {status}")
 
 
 def incidents_follow_the_findings(record, truth):
@@ -306,12 +317,12 @@ def a_missing_site_is_one_alert(record, truth):
     firing = [page for page in record["page"] if page["page"]["state"] == "firing" and truth.began < page["at"] < truth.ended]
     missing = [(page["at"], page["page"]["alert"]["labels"]["site"]) for page in firing if page["page"]["alert"]["kind"] == "site_missing"]
     for outage in truth.outages("site", truth.began, truth.ended):
-        span = (outage["began"], outage["down"] + truth.lease_ms + SITE_MISSING_AFTER_MS + PROMISE_MS)
-        is_undisturbed = not truth.outages("coordinator", *span) and not truth.outages("etcd", *span) and not truth.webhook_is_held_up(*span)
+        span = (outage["began"], truth.stalls.after(outage["down"], truth.lease_ms + SITE_MISSING_AFTER_MS + PROMISE_MS))
+        is_undisturbed = not truth.may_have_failed_over(*span) and not truth.webhook_is_held_up(*span)
         if span[1] < outage["up"] and is_undisturbed and not truth.may_be_in_maintenance(outage["node"], *span):
             yield verdict(span[0], any(site == outage["node"] and span[0] < at <= span[1] for at, site in missing), f"no alert for {outage}")
     for at, site in missing:
-        span = (at - FINDS_OUT_MS, at)
+        span = (truth.stalls.before(at, FINDS_OUT_MS), at)
         if not truth.webhook_is_held_up(*span) and truth.coordinators_can_work(*span):
             was_away = not truth.fleet_is_whole(*span, {site})
             yield verdict(at, was_away and not truth.is_in_maintenance(site, at - PROMISE_MS, at), f"{site} was paged as missing")
@@ -346,5 +357,6 @@ JUDGES = {
     no_page_of_a_group_is_lost_or_made_up: "page",
     incidents_follow_the_findings: "page",
     only_the_rules_part_a_page_from_its_status: "page",
+    pages_open_and_end_by_both_values: "page",
     a_missing_site_is_one_alert: "page",
 }

@@ -10,10 +10,12 @@ from unittest import mock
 import judge
 import judge_options
 import options
+import promises
 import unseen
 import workload
 from alerts import Alert
 from record import Record
+from stalls import Stalls
 from truth import Truth
 
 FIRST, NEXT = {"incident": "1"}, {"incident": "3"}
@@ -32,6 +34,7 @@ def complaints(side, words, lost_at=None):
         plain_alerts=[],
         option_alerts=[alert],
         ended=20_000,
+        stalls=Stalls([]),
         coordinators_can_work=lambda *span: True,
         webhook_is_held_up=lambda *span: False,
         store_losses=lambda *span: [],
@@ -45,10 +48,11 @@ def complaints(side, words, lost_at=None):
     return sum(1 for _, complaint in judge_options.each_group_and_partial_finding_is_paged(record, truth) if complaint)
 
 
-def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None, first_cut=1005, customer=None, opened=0, disk="kept", reason=None):
+def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None, first_cut=1005, customer=None, opened=0, disk="kept", reason=None, has_failed_over=False, errors_of_a_after=None):
     """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s until it is back."""
     errors = {"a": 40 if side == "FIRING" else 0, "b": their_errors}
     later = errors if errors_after is None else errors | {"b": errors_after}
+    later = later if errors_of_a_after is None else later | {"a": errors_of_a_after}
 
     def errors_of(site, tick):
         return 100 if site == "a" and tick <= a_fails_until else (errors if tick <= 1000 else later)[site]
@@ -62,6 +66,8 @@ def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how
         requests=functools.cache(lambda sites, _: {tick: (100 * len(sites), sum(errors_of(it, tick) for it in sites)) for tick in range(900, 2400)}),
         outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000, "up": back, "back": back, "how": how, "disk": disk}] if 100_000 <= end and start <= back else [],
         may_be_in_maintenance=lambda *_: has_leave,
+        may_have_failed_over=lambda *_: has_failed_over,
+        stalls=Stalls([]),
     )
     alert = SimpleNamespace(name="errors", truth=truth, rule=rule or options.Rule(), customer=customer, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
     alert.value = lambda *_: errors["a"] / 100
@@ -86,7 +92,7 @@ class Maintenance(unittest.TestCase):
 
     def test_a_restart_can_have_put_off_a_pages_wait_only_at_ticks_that_may_have_been_cut_after_it(self) -> None:
         outage = {"node": "b", "began": 95_000, "down": 95_000, "up": 105_000, "back": 105_000, "how": "kill", "disk": "kept"}
-        truth = SimpleNamespace(acks={"b": []}, ended=500_000, lease_ms=1000, window_ms=10_000, outages=lambda *_: [outage], may_be_in_maintenance=lambda *_: False)
+        truth = SimpleNamespace(acks={"b": []}, ended=500_000, lease_ms=1000, window_ms=10_000, outages=lambda *_: [outage], may_be_in_maintenance=lambda *_: False, stalls=Stalls([]))
         alert = SimpleNamespace(truth=truth, rule=options.Rule(for_s=3), sites=frozenset("ab"), deadline_ms=lambda fires: 6000)
         for cut, ticks in ((1060, range(1060, 1018, -1)), (1040, [])):
             status = {"status": "FIRING", "cut_tick": cut, "changed_at_unix_ms": 100 * cut + 200}
@@ -129,7 +135,7 @@ class Maintenance(unittest.TestCase):
         cases = (("open", 3900, True, 0, True), ("open", 4100, True, 0, False), ("held", 4100, True, 0, True), ("open", 4100, False, 0, True), ("open", 4100, True, 5, True))
         for phase, until_ms, is_back, few_errors, holds in cases:
             requests = dict.fromkeys(range(50), (5, few_errors))
-            truth = SimpleNamespace(lease_ms=1000, outages=lambda *_: [], option_rules={"errors"}, requests=lambda *_, requests=requests: requests)
+            truth = SimpleNamespace(lease_ms=1000, may_have_failed_over=lambda *_: False, option_rules={"errors"}, requests=lambda *_, requests=requests: requests)
             alert = SimpleNamespace(name="errors", customer="a", truth=truth, rule=options.Rule(), sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
             alert.calls_for = lambda *_, is_back=is_back: is_back
             status = {"changed_at_unix_ms": 0, "cut_tick": 0, "excluded_sites": [], "incident": {"phase": phase}}
@@ -143,7 +149,51 @@ class Maintenance(unittest.TestCase):
             self.assertEqual(unseen.first_tick_unsettled(alert, status, 30), first)
 
 
-class Stalls(unittest.TestCase):
+class Returns(unittest.TestCase):
+    """The window is 20 s, and the lease 3 s. Site a has 10 requests at each tick. Site b has 30, and is down from 30 s to 38 s."""
+
+    @staticmethod
+    def alert(errors_of_a, before, after, rule="fleet-bare"):
+        """The errors at each tick: a's as a function of it, and b's before and after its outage."""
+        record = Record()
+        record.add("setup", at=0, window_s=20, lease_s=3, sites=["a", "b"], regions={}, option_rules="bare", coordinators=1)
+        record.add("end", at=70_000)
+        record.add("outage", node="b", role="site", how="kill", disk="kept", began=30_000, down=30_000, up=38_000, back=38_000)
+        for tick in range(700):
+            for site, counts in [("a", [10, errors_of_a(tick)])] + [("b", [30, before if tick < 300 else after])] * (not 300 <= tick < 380):
+                record.add("body", requests={"acme": counts})
+                record.add("ack", site=site, body=len(record["body"]) - 1, sent=100 * tick, at=100 * tick + 1, answer={"tick": tick, "position": tick})
+        return Truth(record).alert(rule, ())
+
+    @staticmethod
+    def change(side, tick, missing=()):
+        times = {"cut_tick": tick, "changed_at_unix_ms": 100 * tick + 200, "incident": {"started_at_unix_ms": 0}}
+        return {"status": side, "missing_sites": list(missing), "excluded_sites": [], **times}
+
+    def test_a_site_that_returns_failing_keeps_no_page_from_opening_once_it_has_been_back_for_a_lease(self):
+        alert = self.alert(lambda _: 0, before=0, after=24)
+        self.assertTrue(alert.calls_for(True, 450) and not unseen.explain_the_page(alert, self.change("FIRING", 450)))
+        alert = self.alert(lambda _: 0, before=0, after=30)
+        self.assertEqual([unseen.turns(alert, self.change("FIRING", tick), None) for tick in (405, 440)], [{False}, {True}])
+
+    def test_the_seen_value_alone_opens_no_page_and_ends_none(self):
+        without_b = self.change("UNCERTAIN", 350, missing="b")
+        self.assertEqual([unseen.turns(self.alert(lambda _: 4, it, it), without_b, None) for it in (0, 9)], [{False}, {True}])
+        self.assertEqual([unseen.turns(self.alert(lambda _: 0, it, it), without_b, 0) for it in (0, 15)], [{False}, {True}])
+
+    def test_a_change_that_comes_after_the_trials_end_is_held_against_the_true_sums(self):
+        truth = self.alert(lambda _: 0, 0, 0).truth
+        truth.record["end"][0]["at"] = 60_000
+        truth.record.add("event", at=65_000)
+        self.assertEqual(list(Truth(truth.record).requests(frozenset("a"), None)[640]), [2000, 0])
+
+    def test_a_site_with_a_last_word_explains_nothing(self):
+        """The others were across without it as it left, and have since got worse."""
+        for has_failed_over in (False, True):
+            self.assertEqual(is_explained("FIRING", 0, errors_of_a_after=60, has_failed_over=has_failed_over), has_failed_over)
+
+
+class StalledMachines(unittest.TestCase):
     def test_only_a_stall_beyond_the_timing_model_excuses_a_silence_and_only_near_it(self):
         def is_caught(stall_at, stall_ms):
             """No replica answers from 10 s to 14 s."""
@@ -156,6 +206,39 @@ class Stalls(unittest.TestCase):
             return any(complaint for _, complaint in judge.some_replica_answers(record, Truth(record)))
 
         self.assertEqual([is_caught(*it) for it in ((10_000, 1500), (10_000, 700), (7000, 1500), (14_500, 1500))], [False, True, True, True])
+
+    def test_a_deadline_ends_later_by_as_much_as_it_overlaps_stalls(self):
+        stalls = Stalls({"at": at, "ms": ms} for at, ms in ((10_000, 900), (10_500, 1400), (14_000, 900), (16_000, 700)))
+        for start, end in ((5000, 8000), (8000, 13_000), (9500, 15_500), (11_000, 16_000), (15_000, 18_000)):
+            self.assertEqual(stalls.after(start, 3000), end)
+        self.assertEqual([stalls.before(end, 3000) for end in (8000, 13_000, 15_500, 18_500)], [5000, 8000, 9500, 15_500])
+
+    def test_a_stall_excuses_a_late_alert_or_an_old_status_by_its_length_and_no_more(self):
+        def are_caught(fired_at, stall_ms):
+            """The rule is across from 10 s on, and the machine stalls at 11 s."""
+            record = Record()
+            record.add("setup", at=0, window_s=60, lease_s=3, sites=["a"], regions={}, option_rules="", coordinators=3)
+            record.add("end", at=30_000)
+            record.add("stall", what="fsync", at=11_000, ms=stall_ms)
+            for nth, (tick, origins) in enumerate(((0, [10] * 4), (99, [1000, 0, 0, 0]))):
+                record.add("body", sums=origins + [0] * (workload.SUMS - 4))
+                record.add("ack", site="a", body=nth, at=100 * tick, answer={"tick": tick, "position": nth})
+            safe, firing = ({"rule": workload.STEERED, "epoch": epoch, "status": side, "reason_code": None} for epoch, side in enumerate(["SAFE", "FIRING"]))
+            record.add("event", at=100, status=safe)
+            record.add("event", at=fired_at, status=firing)
+            record.add("poll", code=200, rule=workload.STEERED, sent=fired_at - 50, at=fired_at - 40, status=safe)
+            return [any(it for _, it in check(record, Truth(record))) for check in (judge.alerts_come_within_3_s, judge.no_old_status_is_served)]
+
+        self.assertEqual([are_caught(*it) for it in ((13_900, 900), (13_900, 700), (14_200, 900))], [[False] * 2, [True] * 2, [True] * 2])
+
+
+class IdleJudges(unittest.TestCase):
+    def test_one_that_has_checked_nothing_fails_a_run_that_stages_an_occasion_for_it(self):
+        names = {check.__name__ for check in promises.JUDGES}
+        self.assertLess(promises.NOT_IN_SHORT, names)
+        self.assertEqual(promises.idle_judges(names - promises.NOT_IN_SHORT, is_short=True), [])
+        self.assertEqual(promises.idle_judges(names - promises.NOT_IN_SHORT, is_short=False), sorted(promises.NOT_IN_SHORT))
+        self.assertEqual(promises.idle_judges(names - {"epochs_rise"}, is_short=True), ["epochs_rise"])
 
 
 class PartialFindings(unittest.TestCase):
@@ -219,7 +302,7 @@ class Receivers(unittest.TestCase):
 
     def test_firing_is_owed_no_page_only_while_an_unseen_site_explains_that(self):
         events = [{"at": at, "status": {"status": "FIRING", "changed_at_unix_ms": at}} for at in (1000, 9000)]
-        truth = SimpleNamespace(alert=lambda *_: SimpleNamespace(events=events), coordinators_can_work=lambda *_: True)
+        truth = SimpleNamespace(alert=lambda *_: SimpleNamespace(events=events), coordinators_can_work=lambda *_: True, stalls=Stalls([]))
         for is_explained_so, count in ((True, 0), (False, len(workload.RULES))):
             with mock.patch.object(unseen, "explain_the_page", return_value=is_explained_so):
                 self.assertEqual(sum(1 for _, complaint in judge.alertmanager_is_told_within_3_s(defaultdict(list), truth) if complaint), count)
@@ -231,7 +314,7 @@ class Receivers(unittest.TestCase):
             statuses = {1: {"status": "FIRING"}, 2: {"status": "UNCERTAIN", "partial": {"across": is_across}}}
             statuses = {epoch: it | {"epoch": epoch, "incident": incident, "changed_at_unix_ms": 1000} for epoch, it in statuses.items()}
             alert = SimpleNamespace(events=[{"at": 1000, "status": it} for it in statuses.values()])
-            truth = SimpleNamespace(ended=60_000, lost_store=lambda *_: False, outages=lambda *_: [])
+            truth = SimpleNamespace(ended=60_000, lost_store=lambda *_: False, may_have_failed_over=lambda *_: False)
             pages = [{"at": at, "page": {"state": "firing", "alert": {"labels": FIRST, "evidence": {"epoch": epoch}}}} for epoch, at in pages]
             return sum(1 for _, complaint in judge.pages_follow_incidents(defaultdict(list), truth, alert, pages, statuses) if complaint)
 

@@ -10,11 +10,10 @@ import workload
 from alerts import Alert, group_of
 from oracle import Oracle
 from record import PROMISE_MS, TICK_MS
+from stalls import Stalls
 
 SKEW_MS = 100
 STORM_PAGES = 20
-# The deadlines hold while the store answers within this: see "When an answer may be late" in the documents.
-LONGEST_STALL_MS = 700
 
 
 class Truth:
@@ -23,6 +22,7 @@ class Truth:
         self.window_ms, self.lease_ms = setup["window_s"] * 1000, setup["lease_s"] * 1000
         self.began, self.ended = setup["at"], record["end"][0]["at"]
         self.ticks = range(int(self.began / TICK_MS), int(self.ended / TICK_MS))
+        self.stalls = Stalls(record["stall"])
         self.acks = defaultdict(list)
         for ack in sorted(record["ack"], key=lambda ack: (ack["answer"]["tick"], ack["answer"]["position"])):
             self.acks[ack["site"]].append(ack)
@@ -104,19 +104,16 @@ class Truth:
 
     def steady_status(self, rule, first_tick):
         """The true status, if it is the same from this tick until 3 s after its end."""
-        ticks = range(first_tick, first_tick + PROMISE_MS // TICK_MS + 1)
+        ticks = range(first_tick, int(self.stalls.after((first_tick + 1) * TICK_MS, PROMISE_MS) // TICK_MS))
         statuses = {self.statuses[rule].get(tick) for tick in ticks}
         return statuses.pop() if len(statuses) == 1 else None
 
     def outages(self, role, start, end):
-        return [o for o in self.record["outage"] + self.stalls if o["role"] == role and o["began"] <= end and o["back"] >= start]
+        return [o for o in self.record["outage"] if o["role"] == role and o["began"] <= end and o["back"] >= start]
 
-    @cached_property
-    def stalls(self):
-        """While the disk or the cores that all share stall for longer than the promises assume, any node may be away, and none surely is."""
-        nodes = [("site", site) for site in sorted(self.sites)] + [("coordinator", f"coordinator-{nth}") for nth in range(self.record.setup["coordinators"])]
-        spans = [(it["at"], it["at"] + it["ms"] + TICK_MS) for it in self.record["stall"] if it["ms"] > LONGEST_STALL_MS]
-        return [dict(node=node, role=role, how="stall", disk="kept", began=at, down=at, up=at, back=end) for at, end in spans for role, node in nodes]
+    def may_have_failed_over(self, start, end):
+        """A leader also gives way when the machine stalls."""
+        return bool(self.outages("coordinator", start, end) or self.outages("etcd", start, end) or self.stalls.within(start, end))
 
     def losses(self, start, end):
         """Outages whose lost records may be in the window."""
@@ -170,7 +167,7 @@ class Truth:
         return any(each["site"] == site and each["asked"] <= end and start <= each["until_at_most"] + SKEW_MS for each in self.record["maintenance"])
 
     def may_be_excluded(self, site, start, end):
-        return self.may_be_in_maintenance(site, start, end) and not self.fleet_is_whole(start, end, {site})
+        return self.may_be_in_maintenance(site, start, end) and (not self.fleet_is_whole(start, end, {site}) or bool(self.stalls.within(start, end)))
 
     def stragglers(self):
         """Each spell in which one site is surely missing: its outage, and the ticks that begin 3 s with all others up."""

@@ -1,11 +1,13 @@
-"""When a page may part from its status, by the rules of docs/paging.md.
+"""What the rules of docs/paging.md give while a site is unseen, or has a hole.
 
-A status leaves out a site on maintenance, and the records that a site missed while it restarted or was paused. A page fills both in.
+A record has every site's true sums. It does not show which report of a site the leader had last, nor the very tick at which a hole
+began and closed. A *reading* fixes those, within what the record does show, and the rules then give one seen and one filled value.
 """
 
 import dataclasses
+import itertools
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import options
 import workload
@@ -14,15 +16,34 @@ from record import PROMISE_MS, TICK_MS
 UNSEEN_FOR_MS = 120_000
 # A longer one is a hole in input with no name, as a restart is: see docs/reference/sources.md.
 LONGEST_PAUSE_MS = 2_000
+# Rule 1: holes over this part of a window are long.
+LONG = 0.1
+# Rule 3: a new leader may have only the store's copy of the last words, which is up to this old.
+STORED_WORDS_MS = 10_000
 Outage = dict[str, Any]
+Sums = list[Any]
 
 
-def sums_of(alert: Any, tick: int, sites: frozenset[str]) -> list[Any]:
+class Lack(NamedTuple):
+    """What an outage leaves to be filled in at one tick."""
+
+    outage: Outage
+    # Whether the cut has none of the site's records. Otherwise the site has a hole.
+    is_away: bool
+
+
+class Reading(NamedTuple):
+    seen: Sums
+    # A page opens if the first is across. One that is open stays so while none is back.
+    filled: list[Sums]
+
+
+def sums_of(alert: Any, tick: int, sites: frozenset[str]) -> Sums:
     truth = alert.truth
     return list(truth.requests(sites, alert.customer).get(tick, (0, 0)) if alert.name in truth.option_rules else truth.sums(tick, sites))
 
 
-def value_of(alert: Any, sums: list[Any]) -> Any:
+def value_of(alert: Any, sums: Sums) -> Any:
     return alert.rule.value_of(*sums) if alert.name in alert.truth.option_rules else workload.value_of(alert.rule, sums)
 
 
@@ -56,22 +77,37 @@ def first_cut_without(alert: Any, outage: Outage) -> range:
     return range(0)
 
 
-def lacks(alert: Any, tick: int, until_ms: float) -> Iterator[tuple[Outage, bool, float]]:
-    """Each outage that only a page fills in at a tick: whether its site is away on maintenance, and the largest part of the window that it lacks."""
+def holes_of(truth: Any, outage: Outage) -> list[tuple[float, float]]:
+    """The shortest and the longest that its hole can be. A killed site knows only its last batch, and an empty disk has no past."""
+    last_batch = max((ack["sent"] for ack in truth.acks[outage["node"]] if ack["at"] < outage["began"]), default=0)
+    began = max(last_batch, outage["began"] - truth.lease_ms) if outage["disk"] == "kept" else outage["began"] - truth.lease_ms
+    return [(outage["down"] + TICK_MS, outage["up"] - TICK_MS), (began - TICK_MS, seen_again(truth, outage) + TICK_MS)]
+
+
+def part_of_window(truth: Any, hole: tuple[float, float], tick: int) -> float:
+    end = (tick + 1) * TICK_MS
+    return float(max(0, min(end, hole[1]) - max(end - truth.window_ms, hole[0])) / truth.window_ms)
+
+
+def lacks(alert: Any, tick: int, until_ms: float) -> Iterator[Lack]:
+    """What only a page fills in at a tick that is cut by then: a site that is away on maintenance, and a hole."""
     truth, start = alert.truth, tick * TICK_MS
-    for it in truth.outages("site", start - truth.window_ms - PROMISE_MS, until_ms):
+    span = (start - truth.window_ms - PROMISE_MS, until_ms)
+    # To a site, a long stall of the machine is a pause like any other.
+    stalls = [(began, ended) for began, ended in truth.stalls.within(*span) if ended - began > LONGEST_PAUSE_MS]
+    pauses = [{"node": site, "how": "pause", "disk": "kept", "began": at, "down": at, "up": end, "back": end} for at, end in stalls for site in alert.sites]
+    for it in truth.outages("site", *span) + pauses:
         if it["node"] not in alert.sites:
             continue
         if start <= min(it["back"], it["began"] + UNSEEN_FOR_MS) and truth.may_be_in_maintenance(it["node"], it["began"], it["down"]):
-            yield it, True, 1
+            yield Lack(it, is_away=True)
         is_brief_pause = it["how"].startswith("pause") and it["up"] - it["began"] <= LONGEST_PAUSE_MS
-        if it["up"] <= until_ms and not it["how"].startswith("cut") and not is_brief_pause:
-            lacked_ms = min(start, seen_again(truth, it)) - max(it["began"] - truth.lease_ms, start - truth.window_ms)
-            if lacked_ms > 0:
-                yield it, False, min(1, lacked_ms / truth.window_ms)
+        leaves_a_hole = not it["how"].startswith("cut") and not is_brief_pause
+        if it["up"] <= until_ms and leaves_a_hole and part_of_window(truth, holes_of(truth, it)[1], tick):
+            yield Lack(it, is_away=False)
 
 
-def absences(alert: Any, status: dict[str, Any]) -> Iterator[tuple[int, list[tuple[Outage, bool, float]]]]:
+def absences(alert: Any, status: dict[str, Any]) -> Iterator[tuple[int, list[Lack]]]:
     """The ticks at which such outages can have kept the page of this status from following it, each with those.
 
     From the last of those, the page has its rule's own deadline to follow the status. It does not run while the value
@@ -86,61 +122,160 @@ def absences(alert: Any, status: dict[str, Any]) -> Iterator[tuple[int, list[tup
             yield tick, lacking
 
 
-def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
-    """Whether at such a tick the seen value was on the status's side, and the rules kept the page on the other."""
-    is_open = status["status"] == "SAFE"
+def has_new_leader(alert: Any, outage: Outage, tick: int) -> bool:
+    return bool(alert.truth.may_have_failed_over(outage["began"] - alert.truth.lease_ms, (tick + 1) * TICK_MS + PROMISE_MS))
 
-    def suits_the_page(sums: list[Any]) -> bool:
-        return bool(options.is_beyond(alert.rule, value_of(alert, sums), is_firing=is_open) == is_open)
 
-    def was_failing(word: list[Any], others: list[Any]) -> bool:
+def ticks_of_words(alert: Any, tick: int, lacking: list[Lack]) -> range:
+    """A site reports at least once in each lease."""
+    first = min(it["began"] - alert.truth.lease_ms - STORED_WORDS_MS * has_new_leader(alert, it, tick) for it, _ in lacking)
+    return range(int(first) // TICK_MS, int(max(it["down"] for it, _ in lacking)) // TICK_MS + 1)
+
+
+def stand_ins(alert: Any, tick: int, lack: Lack, hole: tuple[float, float], word: Sums, counts_its_word: bool) -> list[Sums]:
+    """Rule 1: what the filled value adds for one site. If there are two, a page that is open ends when it is back with either."""
+    if lack.is_away:
+        return [word]
+    truth, part = alert.truth, part_of_window(alert.truth, hole, tick)
+    by_word = [round(part * it) for it in word]
+    if lack.outage["disk"] != "kept" or tick * TICK_MS < hole[1] + truth.lease_ms or part == 1:
+        return [by_word]
+    is_low_total = alert.rule.side == "below" and alert.rule.value.startswith(("count(", "sum("))
+    if is_low_total and part > LONG and tick * TICK_MS < hole[1] + UNSEEN_FOR_MS:
+        return [by_word]
+    own = sums_of(alert, tick, frozenset([lack.outage["node"]]))
+    stretched = [round(it * part / (1 - part)) for it in own]
+    if not counts_its_word or part <= LONG:
+        return [stretched]
+    return [by_word] if alert.name in truth.option_rules and own[0] < alert.rule.min_records else [stretched, by_word]
+
+
+def word_counts(alert: Any, tick: int, outage: Outage, opened_ms: float | None) -> tuple[bool, bool]:
+    """Whether a site that is back surely has a word for the open page, and whether it may have.
+
+    The page must have been open as the leader last heard of it. Of a customer, or after a takeover, there may be no word.
+    """
+    if opened_ms is None:
+        return False, False
+    is_sure = opened_ms < outage["began"] - alert.truth.lease_ms and not alert.customer and not has_new_leader(alert, outage, tick)
+    return is_sure, opened_ms <= outage["down"] + TICK_MS
+
+
+def readings(alert: Any, tick: int, lacking: list[Lack], opened_ms: float | None) -> Iterator[Reading]:
+    """Of a cut that lacks just these. `opened_ms` is when the alert's page opened, if one is open."""
+    seen = sums_of(alert, tick, alert.sites - {it["node"] for it, is_away in lacking if is_away})
+    if not lacking:
+        yield Reading(seen, [seen])
+        return
+    holes = [holes_of(alert.truth, it) for it, _ in lacking]
+    counts = [word_counts(alert, tick, it, opened_ms) for it, _ in lacking]
+    for then, begins, ends, lax in itertools.product(ticks_of_words(alert, tick, lacking), (0, 1), (0, 1), (0, 1)):
+        words = [sums_of(alert, then, frozenset([it["node"]])) for it, _ in lacking]
+        each = zip(lacking, holes, words, counts)
+        added = [stand_ins(alert, tick, lack, (hole[begins][0], hole[ends][1]), word, does[lax]) for lack, hole, word, does in each]
+        yield Reading(seen, [[sum(parts) for parts in zip(seen, *(it[nth] for it in added))] for nth in (0, -1)])
+
+
+def is_across(alert: Any, sums: Sums, is_open: bool) -> bool:
+    """While a page is open, that is whatever is not back."""
+    return bool(options.is_beyond(alert.rule, value_of(alert, sums), is_firing=is_open))
+
+
+def is_filled_across(alert: Any, reading: Reading, is_open: bool) -> bool:
+    return all(is_across(alert, it, is_open) for it in reading.filled[: None if is_open else 1])
+
+
+def ticks_of_leaving(outage: Outage) -> range:
+    return range(int(outage["began"]) // TICK_MS - 1, int(outage["down"]) // TICK_MS + 1)
+
+
+def explains_a_crossing(alert: Any, tick: int, outage: Outage, others: frozenset[str]) -> bool:
+    """Rule 3: the leader has no word of the site, and the others were across without it as it left, but not with it."""
+    if not alert.customer and not has_new_leader(alert, outage, tick):
+        return False
+    left = ticks_of_leaving(outage)
+    without = [*left, *(first_cut_without(alert, outage) if has_new_leader(alert, outage, tick) else [])]
+    were_across = any(is_across(alert, sums_of(alert, it, others), False) for it in without)
+    return were_across and not all(is_across(alert, sums_of(alert, it, alert.sites), False) for it in left)
+
+
+def took_the_failure(alert: Any, outage: Outage, others: frozenset[str]) -> bool:
+    """Rule 6: as the site left, the others were back without it, and the value had been across within the page's deadline.
+
+    A site that was failing itself is taken to go on failing, so for that one it is enough that the others were back at the first cut without it.
+    """
+
+    def was_failing(word: Sums, rest: Sums) -> bool:
         """No one site need reach the limit of a total. It fails if all would with as much, or if it takes the others across."""
-        return suits_the_page([len(alert.sites) * it for it in word]) or suits_the_page([a + b for a, b in zip(word, others)])
+        return is_across(alert, [len(alert.sites) * it for it in word], True) or is_across(alert, [a + b for a, b in zip(word, rest)], True)
 
-    def is_short_of_records(seen: list[Any], unseen: list[Outage]) -> bool:
-        """Rule 5: a customer's few records are failing, and a site that left during its page is unseen."""
-        if not (is_open and alert.customer and any(it["down"] >= status["incident"]["started_at_unix_ms"] - TICK_MS for it in unseen)):
-            return False
-        lax = dataclasses.replace(alert.rule, min_records=0)
-        return bool(options.is_beyond(lax, lax.value_of(*seen), is_firing=True))
+    left = ticks_of_leaving(outage)
+    lately = range(left.start - PROMISE_MS // TICK_MS, left.stop)
+    words = [sums_of(alert, it, frozenset([outage["node"]])) for it in lately]
+    first_cuts = [cut for cut in first_cut_without(alert, outage) if any(was_failing(word, sums_of(alert, cut, others)) for word in words)]
+    were_back = not all(is_across(alert, sums_of(alert, it, others), True) for it in [*left, *first_cuts])
+    return were_back and any(is_across(alert, sums_of(alert, it, alert.sites), True) for it in lately)
 
-    def lacks_lost_records(tick: int, losses: list[Outage]) -> bool:
-        """Rule 1. The sums here count lost records, which a finding lacks. Both they and their site's last word suit the page."""
-        if not (losses and status.get("reason_code") == "lost_input" and suits_the_page(sums_of(alert, tick, alert.sites))):
-            return False
-        words = [sums_of(alert, int(it["began"]) // TICK_MS - 1, frozenset([it["node"]])) for it in losses]
-        others = sums_of(alert, tick, alert.sites - {it["node"] for it in losses})
-        return suits_the_page([sum(parts) for parts in zip(others, *words)])
 
-    def was_theirs(outage: Outage, unseen: set[str]) -> bool:
-        """Rules 3 and 6: as the site left, the other sites were on the status's side, and the page was not.
+def is_short_of_records(alert: Any, seen: Sums, unseen: list[Outage], opened_ms: float) -> bool:
+    """Rule 5: a customer's few records are failing, and a site that left during its page is unseen."""
+    if not (alert.customer and any(it["down"] >= opened_ms - TICK_MS for it in unseen)):
+        return False
+    lax = dataclasses.replace(alert.rule, min_records=0)
+    return bool(options.is_beyond(lax, lax.value_of(*seen), is_firing=True))
 
-        An open page may be so for its deadline after the value is back. A site that was failing itself is taken to go on failing,
-        so for that one it is enough that the others were back at the first cut without it.
-        """
-        left = list(range(int(outage["began"]) // TICK_MS - 1, int(outage["down"]) // TICK_MS + 1))
-        lately = range(left[0] - (PROMISE_MS // TICK_MS if is_open else 0), left[-1] + 1)
-        if is_open:
-            words = [sums_of(alert, it, frozenset([outage["node"]])) for it in lately]
-            left += [cut for cut in first_cut_without(alert, outage) if any(was_failing(word, sums_of(alert, cut, alert.sites - unseen)) for word in words)]
-        return any(not suits_the_page(sums_of(alert, it, alert.sites - unseen)) for it in left) and any(suits_the_page(sums_of(alert, it, alert.sites)) for it in lately)
 
+def pages_at(alert: Any, tick: int, lacking: list[Lack], opened_ms: float | None) -> set[bool]:
+    """Whether the rules leave a page open after a cut that lacks these, under each reading."""
+    is_open, given = opened_ms is not None, set()
+    unseen = [it for it, is_away in lacking if is_away or tick * TICK_MS <= seen_again(alert.truth, it)]
+    others = alert.sites - {it["node"] for it in unseen}
+    for reading in readings(alert, tick, lacking, opened_ms):
+        both = is_across(alert, reading.seen, is_open), is_filled_across(alert, reading, is_open)
+        given.add(any(both) if is_open else all(both))
+    if opened_ms is None:
+        return given | ({False} if any(explains_a_crossing(alert, tick, it, others) for it in unseen) else set())
+    is_held = is_short_of_records(alert, reading.seen, unseen, opened_ms) or any(took_the_failure(alert, it, others) for it in unseen)
+    return given | ({True} if is_held else set())
+
+
+def lacks_lost_records(alert: Any, tick: int, losses: list[Outage], is_open: bool) -> bool:
+    """Rule 1. The sums here count lost records, which a finding lacks. Both they and their site's last word are on the page's side."""
+    words = [sums_of(alert, int(it["began"]) // TICK_MS - 1, frozenset([it["node"]])) for it in losses]
+    others = sums_of(alert, tick, alert.sites - {it["node"] for it in losses})
+    both = sums_of(alert, tick, alert.sites), [sum(parts) for parts in zip(others, *words)]
+    return bool(losses) and all(is_across(alert, it, is_open) == is_open for it in both)
+
+
+def explain_the_page(alert: Any, status: dict[str, Any]) -> bool:
+    """Whether, at a tick of `absences`, the seen value was on the status's side and the rules left the page on the other."""
+    is_open = status["status"] == "SAFE"
+    opened_ms = status["incident"]["started_at_unix_ms"] if is_open else None
     for tick, lacking in absences(alert, status):
-        if tick == status["cut_tick"] and lacks_lost_records(tick, [it for it, _, _ in lacking if it["disk"] != "kept"]):
+        losses = [it for it, _ in lacking if it["disk"] != "kept"]
+        if tick == status["cut_tick"] and status.get("reason_code") == "lost_input" and lacks_lost_records(alert, tick, losses, is_open):
             return True
-        first, last = min(it["began"] for it, _, _ in lacking) - alert.truth.lease_ms, max(it["down"] for it, _, _ in lacking)
-        unseen = [it for it, is_away, _ in lacking if is_away or tick * TICK_MS <= seen_again(alert.truth, it)]
-        for away in {frozenset(it["node"] for it, is_away, _ in lacking if is_away), frozenset()}:
-            if suits_the_page(seen := sums_of(alert, tick, alert.sites - away)):
-                continue
-            if is_short_of_records(seen, unseen) or any(was_theirs(it, {it["node"] for it in unseen}) for it in unseen):
+        # The cut may be from before a site on maintenance had been heard again, or from after.
+        for away in {frozenset(it["node"] for it, is_away in lacking if is_away), frozenset()}:
+            own = [it for it in lacking if it.is_away == (it.outage["node"] in away)]
+            if is_across(alert, sums_of(alert, tick, alert.sites - away), is_open) != is_open and is_open in pages_at(alert, tick, own, opened_ms):
                 return True
-            parts = {it["node"]: part for it, is_away, part in lacking if is_away == (it["node"] in away)}
-            for then in range(int(first) // TICK_MS, int(last) // TICK_MS + 1):
-                words = {site: sums_of(alert, then, frozenset([site])) for site in parts}
-                if suits_the_page([own + sum(round(part * words[site][nth]) for site, part in parts.items()) for nth, own in enumerate(seen)]):
-                    return True
     return False
+
+
+def turns(alert: Any, status: dict[str, Any], opened_ms: float | None) -> set[bool] | None:
+    """The same as `pages_at`, for the cut of a change that opens or ends a page. None if the record cannot tell.
+
+    It cannot where the leader may have no word or has dropped one, and where the cut lacks records that were acknowledged.
+    """
+    truth, tick, changed_ms = alert.truth, status["cut_tick"], status["changed_at_unix_ms"]
+    away = set(status["missing_sites"] + status["excluded_sites"]) & alert.sites
+    lacking = [it for it in lacks(alert, tick, changed_ms) if not it.is_away and it.outage["node"] not in away]
+    lacking += [Lack(it, is_away=True) for it in truth.outages("site", tick * TICK_MS - PROMISE_MS, changed_ms) if it["node"] in away]
+    is_unknown = any(it["how"] == "duplicate" or has_new_leader(alert, it, tick) for it, _ in lacking) or truth.lost_input(tick * TICK_MS, changed_ms)
+    if alert.customer or is_unknown or not lacking or sorted(away) != sorted(it["node"] for it, is_away in lacking if is_away):
+        return None
+    return pages_at(alert, tick, lacking, opened_ms)
 
 
 def is_held_in_time(alert: Any, status: dict[str, Any], until_ms: float) -> bool:
@@ -157,5 +292,5 @@ def is_held_in_time(alert: Any, status: dict[str, Any], until_ms: float) -> bool
 
     is_back = all(map(is_back_at, range(status["cut_tick"], due_ms // TICK_MS + 1)))
     # A takeover starts the lease again.
-    is_undisturbed = not truth.outages("coordinator", since_ms, due_ms) and not truth.outages("etcd", since_ms, due_ms)
+    is_undisturbed = not truth.may_have_failed_over(since_ms, due_ms)
     return bool(status["incident"]["phase"] == "held" or until_ms <= due_ms or not is_back or not is_undisturbed)

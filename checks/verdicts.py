@@ -6,6 +6,7 @@ A verdict is the time of a check, and any complaint. Each `judge*.py` says what 
 import bisect
 import itertools
 import math
+import operator
 from collections.abc import Callable, Container, Iterable, Iterator
 from fractions import Fraction
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -82,11 +83,13 @@ class Heard(Generic[Word]):
         return due, None
 
 
-def answers_come(times: Iterable[float], is_excused: Callable[[float, float], bool] = lambda *_: False) -> Verdicts:
-    """Between each two of these times, there are no 3 s that are not excused."""
+def answers_come(
+    times: Iterable[float], is_excused: Callable[[float, float], bool] = lambda *_: False, after: Callable[[float, float], float] = operator.add
+) -> Verdicts:
+    """Between each two of these times, there are no 3 s that are not excused. `after` says when 3 s have passed."""
     for before, at in itertools.pairwise(sorted(times)):
         starts = (before + nth * TICK_MS for nth in range(math.ceil((at - before - PROMISE_MS) / TICK_MS)))
-        is_kept = all(is_excused(start, start + PROMISE_MS) for start in starts)
+        is_kept = all((end := after(start, PROMISE_MS)) >= at or is_excused(start, end) for start in starts)
         yield before, None if is_kept else f"no replica answered for {at - before:.0f} ms"
 
 
