@@ -328,6 +328,5 @@ Each test of `pairs::` then passed ten runs of ten, all at once on three cores b
 - A member must reach the leader itself. No replica relays what it asks.
 - After a restore, a member that dies before the new store has heard from both stops the pair until it is back.
 - If a store is restored while no member serves, and no coordinator notices, the pair cannot change its members.
-- A standby that is ahead after both have lost power answers 503 until a coordinator leads.
 - Over a round trip of 100 ms or more to the leader, a calm pair's failover [may outlast the lease](#a-pair-that-is-far-from-the-leader).
 - A calm member's channel to a coordinator that has lost power is found dead only when it next asks, or after 230 s. Until then it hears none of that one's calls.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Leader;
-use crate::pair::{Ask, Controller, Decision, MemberId, Records, Role, Saved, Wish};
+use crate::pair::{Ask, Controller, Decision, InSyncSet, MemberId, Records, Role, Saved, Wish};
 use crate::store::Fleet;
 use crate::timing::{CUT_DEADLINE_MS, MAX_ROUND_TRIP_MS, PATIENCE_MS};
 use crate::{Epoch, Now, SiteId, SiteView, Tick};
@@ -96,6 +96,7 @@ impl Leader {
             unused_generation: Epoch(Epoch::start_of(self.term).0 + 1),
             // One that follows has compared its log with the one that the mark is of, and the mark may be newer than its ask.
             position: if ask.word.role == Role::Following { 0 } else { mark.position },
+            has_first_speaker: self.sites.sole_tenure(now, site).is_some_and(|it| it <= InSyncSet::FIRST),
             tick: now.tick(),
             accepted_loss: member.accepted_loss(self.fleet.version).filter(is_its_loss),
         };
@@ -124,7 +125,9 @@ impl Leader {
 
     /// A lone site speaks for this site, so its set is void. Should it be made a pair again, that begins with the lone site's log.
     pub(super) fn forget_set_of_lone_site(&mut self, now: Now, site: SiteId) {
-        if self.publisher.lineage().pairs.contains_key(&site) && self.sites.is_lone(now, site) {
+        if self.publisher.lineage().pairs.contains_key(&site)
+            && self.sites.sole_tenure(now, site) == Some(Epoch(0))
+        {
             self.publisher.edit_lineage(|lineage| _ = Arc::make_mut(&mut lineage.pairs).remove(&site));
         }
     }

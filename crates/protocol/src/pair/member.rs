@@ -47,6 +47,8 @@ pub struct Member {
     acknowledged: u64,
     /// See [`Self::being_its_former_disk`].
     is_former_disk: bool,
+    /// Whether this process was serving as a lone site when it became a member.
+    was_lone: bool,
     store: Store,
     /// Whether the partner has had its time, since the start or the last link.
     has_waited: bool,
@@ -65,6 +67,7 @@ impl Member {
             compared: None,
             acknowledged: 0,
             is_former_disk: false,
+            was_lone: false,
             store: Store::Unreachable,
             has_waited: false,
             is_partner_failing: false,
@@ -96,7 +99,10 @@ impl Member {
         if word.saved.disk.member != self.own.saved.disk.member {
             self.change(|member| {
                 member.partner = Some(word);
-                word.saved.set.into_iter().for_each(|set| member.adopt(set));
+                // The partner's set may be from before the site was a lone one. Only the store can tell.
+                if !(member.was_lone && member.own.saved.generation() == InSyncSet::FIRST) {
+                    word.saved.set.into_iter().for_each(|set| member.adopt(set));
+                }
             });
         }
     }
@@ -112,6 +118,12 @@ impl Member {
             member.has_waited = true;
             member.end_start();
         });
+    }
+
+    /// This process is serving as a lone site, so it has nothing to wait for.
+    pub fn go_on_from_lone_site(&mut self) {
+        self.was_lone = true;
+        self.handle_waited();
     }
 
     /// Whether the partner cannot write its log, or is about to stop.

@@ -82,7 +82,7 @@ impl InSyncSet {
         Self { generation: Self::FIRST, tenure: Self::FIRST, active, standby: None, lost_through: None }
     }
 
-    const FIRST: Epoch = Epoch(1);
+    pub(crate) const FIRST: Epoch = Epoch(1);
 
     /// Its one or two disks.
     pub fn disks(self) -> impl Iterator<Item = Disk> {
@@ -190,6 +190,19 @@ pub struct Word {
 }
 
 impl Word {
+    /// Whether this is the active disk of a set that lists the other too, and neither serves because the other's log is longer.
+    ///
+    /// A loss of power leaves that if the last write had reached only the standby's disk. The standby may take over, but that
+    /// needs a leader. If this member copies that one write instead, the logs are tied, and the pair goes on as it was.
+    pub fn may_take_last_write_of(self, other: Self) -> bool {
+        let is_theirs =
+            |set: InSyncSet| (set.active, set.standby) == (self.saved.disk, Some(other.saved.disk));
+        self.saved.set == other.saved.set
+            && self.saved.set.is_some_and(is_theirs)
+            && (self.role, other.role) == (Role::Idle, Role::Idle)
+            && self.position < other.position
+    }
+
     /// Whether it is in sync and does not serve, so that it would take over if it were given the lead.
     pub fn is_successor(self) -> bool {
         self.saved.is_in_sync() && !matches!(self.role, Role::Active(_))

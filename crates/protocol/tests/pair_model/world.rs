@@ -28,6 +28,8 @@ pub enum Step {
     Exit(usize),
     Wait(usize),
     Write(usize),
+    /// The active member copies a write that only the standby has.
+    TakeLastWrite(usize),
     /// Only once a disk has been lost, no member is in sync, and nothing else helps.
     AcceptLoss(usize),
 
@@ -101,10 +103,10 @@ impl std::fmt::Display for World {
 impl World {
     /// In the order of their urgency.
     #[rustfmt::skip]
-    pub const STEPS: [Step; 20] = [
+    pub const STEPS: [Step; 22] = [
         Receive(0), Receive(1), NoticeClose(0), NoticeClose(1), Connect, Hear(0), Hear(1), Asks(0), Asks(1), LateAsk,
-        LateAnnouncement(0), LateAnnouncement(1), Exit(0), Exit(1), Wait(0), Wait(1), Write(0), Write(1), AcceptLoss(0),
-        AcceptLoss(1),
+        LateAnnouncement(0), LateAnnouncement(1), Exit(0), Exit(1), Wait(0), Wait(1), TakeLastWrite(0), TakeLastWrite(1),
+        Write(0), Write(1), AcceptLoss(0), AcceptLoss(1),
     ];
 
     /// These are taken as soon as they can be. Putting one off looks the same as putting off the step that sees it.
@@ -236,6 +238,12 @@ impl World {
             Connect => self.nodes.iter().all(|node| node.link.is_none()),
             Asks(index) | HoldUpAsk(index) => member(index).and_then(Member::ask).is_some(),
             AcceptLoss(index) => member(index).and_then(Member::ask).is_some() && self.is_stuck(),
+            TakeLastWrite(index) => {
+                let words = |index| member(index).and_then(|it| Some((it.word(), it.partner()?)));
+                words(index).is_some_and(|(own, partner)| own.may_take_last_write_of(partner))
+                    && words(1 - index).is_some_and(|(own, partner)| partner.may_take_last_write_of(own))
+                    && self.nodes[1 - index].directory.log.len() == self.nodes[index].directory.log.len() + 1
+            }
             LateAsk => self.late_ask.is_some(),
             LateAnnouncement(_) => self.late_announcement.is_some(),
             Exit(index) => member(index).is_some_and(|it| it.word().is_leaving),
@@ -301,6 +309,12 @@ impl World {
                     .filter(|_| engine.released == Some(directory.log.len()))?;
                 directory.log.push(self.batches_left);
                 directory.is_unsynced = true;
+            }
+            TakeLastWrite(index) => {
+                let last = *self.nodes[1 - index].directory.log.last()?;
+                self.nodes[index].directory.log.push(last);
+                let partner = self.nodes[index].member.as_ref()?.partner()?;
+                self.nodes[index].input(|member| member.handle_partner(partner))?;
             }
             Acknowledge(index) => self.acknowledge(index)?,
             Hear(index) => {
@@ -394,7 +408,15 @@ impl World {
     fn decide(&mut self, ask: Ask, accepted_loss: Option<Tick>) -> Decision {
         let (set, unused_generation) = (self.stored.set, Epoch(self.term * 100 + 1));
         let (era, tick) = (self.stored.era, Tick(self.term * 10));
-        let records = Records { set, era, unused_generation, position: 0, accepted_loss, tick };
+        let records = Records {
+            set,
+            era,
+            unused_generation,
+            position: 0,
+            accepted_loss,
+            has_first_speaker: false,
+            tick,
+        };
         let decision = self.controller.decide(ask, records);
         if let Decision::Commit(set) = decision {
             let is_loss_reported = accepted_loss.is_none()

@@ -126,8 +126,7 @@ impl Driver {
     ) -> anyhow::Result<Option<Engine>> {
         self.lone = lone;
         if self.lone.is_some() {
-            // It is serving already, so it has nothing to wait for.
-            self.member.handle_waited();
+            self.member.go_on_from_lone_site();
         }
         let mut run = || {
             while self.step()? {

@@ -206,6 +206,9 @@ impl Follower {
         if let Some(sent) = &sent {
             if !has_state && !sent.is_akin_to(&own.log_ids()) {
                 files::set_aside(&self.data, &files::COPIED)?;
+            } else if !has_state && sent.log != own.log && sent.removed != own.removed {
+                // The two logs may have parted at batches that are gone by now.
+                files::set_aside(&self.data, &[checkpoint::FILE])?;
             }
             if (!has_state || sent.uncounted != own.uncounted) && !sent.uncounted.is_empty() {
                 strays::take_uncounted(&self.data, &sent.uncounted)?;

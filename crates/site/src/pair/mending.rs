@@ -102,6 +102,7 @@ impl Mender {
                     log_failure(self.mend_files(false).await);
                 }
                 log_failure(self.hand_in_strays().await);
+                log_failure(self.take_last_write().await);
             }
         };
         tokio::join!(log, rest);
@@ -139,18 +140,22 @@ impl Mender {
         let find = move |data: &Path| {
             let (state, mut bad) = (State::read(&data.join(STATE_FILE))?, Vec::new());
             for (name, path) in COPIED.map(|name| (name, data.join(name))) {
-                let is_too_old = || name == checkpoint::FILE && recovery::lacks_checkpoint(data, &state);
                 let version = files::version(&path)?;
-                if files::is_tampered_with(&path) || (is_of_start && (!is_sound(data, name)? || is_too_old()))
-                {
+                // A short window needs no checkpoint, and is better off without another disk's.
+                let is_lacking = || match name {
+                    checkpoint::FILE if recovery::lacks_checkpoint(data, &state) => Ok(true),
+                    checkpoint::FILE if version.is_none() => Ok(false),
+                    _ => is_sound(data, name).map(|is_sound| !is_sound),
+                };
+                if files::is_tampered_with(&path) || (is_of_start && is_lacking()?) {
                     bad.push((name, version));
                 }
             }
-            Ok((state.log_ids(), bad))
+            Ok((state.log, bad))
         };
-        let (log_ids, bad) = self.on_disk(find).await?;
+        let (log, bad) = self.on_disk(find).await?;
         for (name, version) in bad {
-            let (mut channel, mut answer) = self.ask(&Message::Lack(log_ids.clone(), name.into())).await?;
+            let (mut channel, mut answer) = self.ask(&Message::Lack(log, name.into())).await?;
             if !matches!(answer, Message::Piece(_)) {
                 // With no better copy to be had, one that shows no damage must reach the partner.
                 let trust =
@@ -177,6 +182,26 @@ impl Mender {
                 }
                 answer = timeout(PATCH_PATIENCE, channel.receiver.recv()).await??;
             }
+        }
+        Ok(())
+    }
+
+    /// See [`Word::may_take_last_write_of`](safezone_protocol::pair::Word::may_take_last_write_of).
+    async fn take_last_write(&self) -> anyhow::Result<()> {
+        let words = self.front.standby.words().filter(|(own, partner)| own.may_take_last_write_of(*partner));
+        let Some((own, partner)) = words else { return Ok(()) };
+        let log = self.on_disk(|data| State::read(&data.join(STATE_FILE))).await?.log;
+        let (_, answer) = self.ask(&Message::Hole(log, own.position + 1..=partner.position)).await?;
+        let Message::Patch(Some(patch)) = answer else { return Ok(()) };
+        // A log that lacks more is an old one, and so is the state beside it.
+        if patch.last == partner.position
+            && patch.frames.iter().filter(|(offset, _)| *offset > 0).count() == 1
+        {
+            let position = self
+                .on_disk(move |data| apply(data, &patch).and_then(|()| directory::position(data)))
+                .await?;
+            lock(&self.front.standby.progress).position = position;
+            tracing::info!(position, "took the last write, which had reached only the partner's disk");
         }
         Ok(())
     }
@@ -241,15 +266,17 @@ async fn on_disk<T: Send + 'static>(
 
 /// Gives the partner's [`Mender`] what it asks for.
 pub async fn answer(channel: &mut PartnerChannel, plea: Message, front: Arc<Front>) -> anyhow::Result<()> {
-    let (data, is_level) = (&front.site.args.data, front.standby.is_level());
+    let is_owed_its_end =
+        front.standby.words().is_some_and(|(own, partner)| partner.may_take_last_write_of(own));
+    let (data, is_level) = (&front.site.args.data, front.standby.is_level() || is_owed_its_end);
     let last = match plea {
         Message::Hole(log, hole) => {
             Message::Patch(on_disk(data, move |data| patch(data, log, &hole, is_level)).await.unwrap_or(None))
         }
-        Message::Lack(log_ids, name) => {
+        Message::Lack(log, name) => {
             let open = move |data: &Path| {
                 let is_good = COPIED.contains(&name.as_str())
-                    && State::read(&data.join(STATE_FILE))?.is_akin_to(&log_ids)
+                    && State::read(&data.join(STATE_FILE))?.log == log
                     && !files::is_tampered_with(&data.join(&name))
                     && is_sound(data, &name)?;
                 is_good.then(|| watched(|| File::open(data.join(name)).map(Arc::new))).transpose()
@@ -305,8 +332,8 @@ pub fn holes(data: &Path, rest: impl Fn(Duration)) -> io::Result<Vec<Hole>> {
     Ok(kept.filter(|hole| !hole.is_empty() && !after.has_recorded(hole)).collect())
 }
 
-/// What is intact of a hole in a copy of this log, in the segment where that begins. While the pair `is_level`, the two
-/// logs are the same to their ends.
+/// What is intact of a hole in a copy of this log, in the segment where that begins. While the pair `is_level`, or is
+/// one write from that, no position has been given to two batches.
 pub fn patch(data: &Path, log: LogId, hole: &Hole, is_level: bool) -> io::Result<Option<Patch>> {
     let (segments, mut bytes) = (Segment::list(&data.join(LOG_DIR))?, Vec::new());
     let is_same_log = State::read(&data.join(STATE_FILE))?.log == log;

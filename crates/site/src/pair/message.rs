@@ -24,8 +24,8 @@ pub enum Message {
     /// The sender's copy of this log lacks these batches.
     Hole(LogId, Hole),
     Patch(Option<Patch>),
-    /// The sender's log has had these ids, and it lacks a sound copy of this file.
-    Lack(Vec<LogId>, String),
+    /// The sender has this log, and lacks a sound copy of this file. Under another id, the partner's may be of other batches.
+    Lack(LogId, String),
     /// The next bytes of that file. An empty piece ends it, and there is none at all if the partner has no sound copy either.
     Piece(Bytes),
     /// Batches that the active member is to [count again](super::strays::count_again).

@@ -53,6 +53,12 @@ impl StandbyApi {
         ))
     }
 
+    /// This member's word and its partner's, while their link is up.
+    pub fn words(&self) -> Option<(Word, Word)> {
+        let (own, partner) = *lock(&self.words);
+        own.zip(partner)
+    }
+
     /// Whether both members have all of the log.
     pub fn is_level(&self) -> bool {
         let (own, partner) = *lock(&self.words);
@@ -60,7 +66,7 @@ impl StandbyApi {
     }
 
     fn is_standing_by(&self) -> bool {
-        let (Some(own), Some(partner)) = *lock(&self.words) else { return false };
+        let Some((own, partner)) = self.words() else { return false };
         own.saved.is_in_sync()
             && !own.is_leaving
             && partner.role == Role::Active(Feed::Level)

@@ -78,8 +78,8 @@ pub fn compare(data: &Path, state: &State, may_have_moved: bool) -> io::Result<O
             && if is_in_hole { is_in(&state.uncounted, group) } else { lacking.len() > 1 }
     };
     let aside = data.join(SET_ASIDE_DIR);
-    if save_owed(data, &cuts, is_owed)? || lost_through.is_some() {
-        tracing::error!(copy = %aside.display(), "the active member lacks acknowledged batches, and will be given them again");
+    if save_owed(data, &cuts, is_owed)? || lacking.len() > 1 {
+        tracing::error!(copy = %aside.display(), "the active member's log lacks acknowledged batches; it will be given those that it has not counted");
         files::create_dir(&aside)?;
         cuts.iter()
             .try_for_each(|it| watched(|| fs::rename(&it.path, Segment::new(&aside, it.first).path)))?;

@@ -129,6 +129,30 @@ async fn the_batches_that_a_snapshot_lacks_count_again_once_the_partner_is_back(
     wait_until("every batch counts once", PATIENCE, has_all).await.unwrap();
 }
 
+#[tokio::test]
+async fn two_members_go_on_with_no_coordinator_after_a_loss_of_power_has_left_the_standby_one_write_ahead() {
+    let mut rig = Rig::start(spec()).await;
+    let [active, standby] = rig.whole().await;
+    rig.finish().await;
+    let data = rig.cluster[active].entry.data.clone();
+    let segment = data.join("log").read_dir().unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
+    let synced =
+        [segment, data.join("state"), data.join("reached")].map(|path| (fs::read(&path).unwrap(), path));
+    let (http, url) = (rig.cluster.http().clone(), format!("{}/v1/records", rig.cluster.url(active)));
+    let send = async || {
+        let request = http.post(&url).header("idempotency-key", "last").body(r#"{"x": 1}"#);
+        request.send().await.ok()?.error_for_status().ok()?.text().await.ok()
+    };
+    let first = send().await.unwrap();
+    rig.kill_coordinators();
+    [active, standby].into_iter().for_each(|member| rig.cluster[member].kill());
+    synced.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    for member in [active, standby] {
+        rig.cluster.restart(member).await.unwrap();
+    }
+    assert_eq!(wait_until("the pair answers", PATIENCE, send).await.unwrap(), first);
+}
+
 fn first_segment(rig: &Rig, member: Node) -> PathBuf {
     let segments = rig.cluster[member].entry.data.join("log").read_dir().unwrap();
     segments.map(|entry| entry.unwrap().path()).min().unwrap()

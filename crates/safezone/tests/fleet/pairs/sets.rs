@@ -59,7 +59,16 @@ async fn a_pair_that_is_retired_and_added_again_goes_on_with_one_member_that_was
 }
 
 #[tokio::test]
-async fn a_site_that_was_a_pair_on_other_disks_becomes_one_again() {
+async fn a_site_that_was_a_pair_on_other_disks_becomes_one_again_with_an_empty_member() {
+    pair_again(true).await;
+}
+
+#[tokio::test]
+async fn a_site_that_has_been_lone_on_a_new_disk_does_not_give_way_to_its_former_member() {
+    pair_again(false).await;
+}
+
+async fn pair_again(is_emptied: bool) {
     let mut cluster = Cluster::lay_out(spec()).unwrap();
     let [a, b] = MEMBERS;
     let (file, flags) = use_pair_file(&mut cluster, a);
@@ -67,7 +76,10 @@ async fn a_site_that_was_a_pair_on_other_disks_becomes_one_again() {
     cluster.launch().await.unwrap();
     let mut rig = Rig::on(cluster).await;
     rig.whole().await;
-    rig.cluster.wipe(b).unwrap();
+    rig.cluster[b].kill();
+    if is_emptied {
+        rig.cluster.wipe(b).unwrap();
+    }
     rig.down_to(a).await;
     fs::remove_file(&file).unwrap();
     rig.cluster.wipe(a).unwrap();
