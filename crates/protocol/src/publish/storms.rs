@@ -59,8 +59,7 @@ impl Storms {
     ) -> Option<Storm> {
         self.storms.retain(|it| at_ms <= it.last_ms + APART_MS);
         self.lone.retain(|it| at_ms <= it.at_ms + APART_MS);
-        let may_come_from =
-            |site: &SiteId| !found.compares_sites || found.movers.iter().any(|it| it.site == *site);
+        let may_come_from = |site: &SiteId| may_come_from(*site, (rule, found, fleet));
         if let Some(raging) = self.storms.iter_mut().find(|it| it.storm.site.iter().all(may_come_from)) {
             (raging.last_ms, raging.open) = (at_ms.max(raging.last_ms), raging.open + 1);
             return Some(raging.storm);
@@ -80,6 +79,18 @@ impl Storms {
         self.storms.push(Raging { storm, last_ms: at_ms, open: 1 });
         Some(storm)
     }
+}
+
+/// Whether a site moved an incident's value, and its page does not blame other sites alone.
+fn may_come_from(site: SiteId, (rule, found, fleet): (&Rule, &Decision, &Fleet)) -> bool {
+    let blames_only_others = |own: &Mover| {
+        let own_rule = found.limit.map(|own| rule.judged_by(own));
+        Blame::new(own_rule.as_ref().unwrap_or(rule), found, fleet.members().count()).is_some_and(|blame| {
+            !blame.falls_on_site(own) && found.movers.iter().any(|it| blame.falls_on_site(it))
+        })
+    };
+    let own = found.movers.iter().find(|it| it.site == site);
+    !found.compares_sites || own.is_some_and(|own| found.movers.len() == 1 || !blames_only_others(own))
 }
 
 /// Whether a site moved most of these incidents, and is to blame for those taken together. A storm begins with the smallest
@@ -143,6 +154,26 @@ mod tests {
         let storm = Some(Storm { since_unix_s: 4, site: Some(SiteId(1)) });
         let incidents = (0..6).map(|at_s| (at_s, failure(Some(1)))).chain(later);
         assert_eq!(storms_of(incidents, true), [(4, None), (2, storm), (1, None), (2, storm), (1, None)]);
+    }
+
+    #[test]
+    fn an_incident_whose_page_blames_only_another_site_does_not_join_although_the_storms_site_has_a_few_of_its_failures()
+     {
+        let with_some_at_first = |failures: i128| {
+            let mut found = failure(Some(2));
+            found.movers.push(Mover {
+                site: SiteId(1),
+                moved_by: 0.01,
+                own_value: None,
+                sums: vec![1000, failures],
+            });
+            found.sums[1] += failures;
+            found
+        };
+        let later = [(10, with_some_at_first(3)), (11, with_some_at_first(300))];
+        let storm = Some(Storm { since_unix_s: 4, site: Some(SiteId(1)) });
+        let incidents = (0..5).map(|at_s| (at_s, failure(Some(1)))).chain(later);
+        assert_eq!(storms_of(incidents, true), [(4, None), (1, storm), (1, None), (1, storm)]);
     }
 
     #[test]
