@@ -26,6 +26,8 @@ struct Raging {
     /// When its last incident opened, and how many are open.
     last_ms: u64,
     open: usize,
+    /// How many it has had, with any lone ones that led up to it.
+    count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -42,11 +44,12 @@ impl Storms {
         self.lone.retain(|it| is_open(it.group));
     }
 
-    /// One of this storm's incidents has ended. The storm ends with the last, since on-call has no page open for it then.
+    /// One of this storm's incidents has ended. The storm ends with the last, since on-call's page may resolve then.
+    /// One that had enough is remembered, so that customers who fail on and off begin the next at once.
     pub fn note_end(&mut self, storm: Storm) {
         self.storms.retain_mut(|it| {
             it.open -= usize::from(it.storm == storm);
-            it.open > 0
+            it.open > 0 || it.count >= Storm::INCIDENTS_MIN
         });
     }
 
@@ -61,7 +64,12 @@ impl Storms {
         self.lone.retain(|it| at_ms <= it.at_ms + APART_MS);
         let may_come_from = |site: &SiteId| may_come_from(*site, (rule, found, fleet));
         if let Some(raging) = self.storms.iter_mut().find(|it| it.storm.site.iter().all(may_come_from)) {
-            (raging.last_ms, raging.open) = (at_ms.max(raging.last_ms), raging.open + 1);
+            if raging.open == 0 {
+                raging.storm.since_unix_s = unix_s(at_ms).max(raging.storm.since_unix_s.saturating_add(1));
+                raging.count = 0;
+            }
+            (raging.last_ms, raging.open, raging.count) =
+                (at_ms.max(raging.last_ms), raging.open + 1, raging.count + 1);
             return Some(raging.storm);
         }
         self.lone.push(Lone { group, at_ms, sums: found.sums.clone(), movers: found.movers.clone() });
@@ -75,10 +83,14 @@ impl Storms {
         let (rule, sites) = (own_rule.as_ref().unwrap_or(rule), fleet.members().count());
         let blamed = Vec::from_iter(suspects.into_iter().filter(|it| is_blamed(*it, &lone, rule, sites)));
         let site = blamed.first().copied().filter(|site| blamed.len() == 1 && may_come_from(site));
-        let storm = Storm { since_unix_s: u32::try_from(at_ms / 1000).unwrap_or(u32::MAX), site };
-        self.storms.push(Raging { storm, last_ms: at_ms, open: 1 });
+        let storm = Storm { since_unix_s: unix_s(at_ms), site };
+        self.storms.push(Raging { storm, last_ms: at_ms, open: 1, count: Storm::INCIDENTS_MIN });
         Some(storm)
     }
+}
+
+fn unix_s(unix_ms: u64) -> u32 {
+    u32::try_from(unix_ms / 1000).unwrap_or(u32::MAX)
 }
 
 /// Whether a site moved an incident's value, and its page does not blame other sites alone.

@@ -21,5 +21,14 @@ fn a_storm_takes_in_new_incidents_until_its_last_has_ended() {
     assert_eq!(turn(&mut stage, 0..7, HEALTHY), [storm]);
     assert_eq!(turn(&mut stage, 0..1, FAILING), [storm; 2]);
     assert_eq!(turn(&mut stage, 0..8, HEALTHY), []);
+
+    // The next pages at once, and is one incident however many follow. A lone customer cannot keep that going.
+    let mut last = storm;
+    for customers in [8, 1] {
+        let next = turn(&mut stage, 0..customers, FAILING);
+        assert!(next[0].is_some() && next[0] != last && next == vec![next[0]; customers], "{next:?}");
+        last = next[0];
+        assert_eq!(turn(&mut stage, 0..customers, HEALTHY), []);
+    }
     assert_eq!(turn(&mut stage, 0..1, FAILING), [None]);
 }
