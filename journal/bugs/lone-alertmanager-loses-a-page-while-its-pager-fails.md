@@ -8,8 +8,11 @@
 
 **A wrong guess.** Notifications that are under way cannot be counted as those begun, less those delivered and given up. One that has only resolutions, for a receiver with `send_resolved: false`, is begun and never ends in either count. So a rise is believed for only 11 s, by when a request that hangs has failed.
 
-**What is left.** The metrics name no receiver. So two histories look alike: the pager fails, or some other receiver of that Alertmanager does, perhaps for good. The leader assumes the first, which pages, for five minutes.
-A longer outage still loses an incident that ends in it, and beside a receiver that always fails, an incident stays open there for at least five minutes.
+**The first fix caused a bug, and had a gap.** A tester of the fixes found both. Beside a dead man's switch that failed, every page resolved five minutes late. So a page also counts as heard if a delivery follows its arrival within 2 s, and no more notifications are undelivered than before.
+And a new leader took a notification that already hung for one that had been given up long ago. It now watches for 11 s, unless none is undelivered.
+
+**What is left.** The metrics name no receiver. If another receiver's notification fails in the same two seconds as a page arrives, that looks just like the page's own failure. The leader assumes the latter, which pages, and keeps the incident open there for up to five minutes.
+An incident is still lost if it ends in an outage that outlasts those five minutes. So is one whose group is already stuck, if another receiver gets a delivery just as it arrives.
 
 **Cost.** One more request a second to a lone Alertmanager. An incident of under 3 s resolves there up to a second later.
 

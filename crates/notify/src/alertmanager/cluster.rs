@@ -160,12 +160,12 @@ impl<S: Source> Informer<'_, S> {
             self.tell_role(status, role, vigil).await;
         }
         let (asked_ms, counts) = (self.now_ms(), notifications(self.to).await);
-        let own_ms = deliveries.proof.note(asked_ms, counts);
+        let doubt = deliveries.proof.note(asked_ms, counts);
         let name = status.name.as_ref().filter(|_| !is_alone);
-        let shared_ms =
+        let proved_ms =
             name.and_then(|name| self.note_work(name, status.wait_ms(), (asked_ms, counts), deliveries));
         self.with_replica(|replica| {
-            replica.duty.proved_through_ms = own_ms.into_iter().chain(shared_ms).min()
+            (replica.duty.proved_through_ms, replica.duty.doubt) = (proved_ms, doubt)
         });
         role
     }

@@ -1,5 +1,7 @@
 //! Whether one replica of Alertmanager can be trusted to have notified on-call of what it has taken.
 
+use std::ops::Range;
+
 /// A replica that answers again may have restarted. Its status shows that within this long.
 const RESTART_SHOWS_MS: u64 = 2000;
 
@@ -11,14 +13,24 @@ enum Contact {
     Failing,
 }
 
+/// The pages whose notifications may have failed.
+#[derive(Clone, Debug)]
+pub(crate) struct Doubt {
+    /// They are those that have been shown for long enough only after this time…
+    pub after_ms: u64,
+    /// …unless they arrived at one of these.
+    pub cleared: Vec<Range<u64>>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Duty {
     /// It notifies nobody just now, because it has only just started, or stands by for a peer.
     pub is_silent: bool,
     /// It may have lost resolutions that have yet to be sent again.
     pub is_mending: bool,
-    /// The time up to which it is known to have delivered its notifications, if that is being watched.
+    /// The time up to which it has delivered its notifications or left them to a peer, if that is being watched.
     pub proved_through_ms: Option<u64>,
+    pub doubt: Option<Doubt>,
     contact: Contact,
     /// Until then nothing shows that it has notified.
     doubted_until_ms: u64,

@@ -12,7 +12,9 @@ mod pace;
 mod replica;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+pub(crate) use self::duty::Doubt;
 use self::replica::{ALERTS_PER_REQUEST, Wanted};
 pub(crate) use self::replica::{Item, REPEAT_MS, Replica};
 use super::book::{ALERTMANAGER, Book};
@@ -74,8 +76,16 @@ impl Feed {
     pub(super) fn note_shown(&mut self, book: &mut Book, nth: usize, now_ms: u64) {
         let duty = &self.replicas[nth].duty;
         let proved_ms = duty.is_trusted(now_ms).then(|| duty.proved_through_ms.unwrap_or(now_ms));
+        let is_heard = |due_ms: u64| {
+            let is_cleared = |times: &Range<u64>| times.contains(&due_ms.saturating_sub(SHOWN_MIN_MS));
+            Some(due_ms) <= proved_ms
+                && duty
+                    .doubt
+                    .as_ref()
+                    .is_none_or(|it| due_ms <= it.after_ms || it.cleared.iter().any(is_cleared))
+        };
         for (rule, showing) in &mut self.showing {
-            for (_, shown) in showing.due.extract_if(.., |due_ms, _| Some(*due_ms) <= proved_ms) {
+            for (_, shown) in showing.due.extract_if(.., |due_ms, _| is_heard(*due_ms)) {
                 showing.ids -= &shown;
                 let account = book.account(rule, ALERTMANAGER);
                 shown.iter().for_each(|id| account.acknowledge(Event { id, is_end: false }));
