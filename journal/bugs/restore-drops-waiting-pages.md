@@ -10,4 +10,4 @@
 
 **Cost.** If they had been delivered, each comes once more, perhaps after its resolution.
 
-**Tests.** `the_pages_that_wait_at_a_restore_fire_and_then_resolve` replaces one that demanded the summary. The random test of the pager now allows one more page for each restore at which that very page was waiting for that receiver, and no other.
+**Tests.** `the_pages_that_wait_at_a_restore_fire_and_then_resolve` replaces one that demanded the summary. The random test of the pager now allows one more page for each restore at which that very page was waiting for that receiver by the restored cells, and no other. Its id may differ only if the restore lost an edit. A tester who had not written this checked it, and those two conditions are theirs.

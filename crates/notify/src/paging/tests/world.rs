@@ -85,6 +85,8 @@ pub struct World {
     may_come_again: [Vec<Epoch>; 2],
     /// Those that the webhook has had after their ends.
     came_again: Vec<Epoch>,
+    /// Whether a restore has lost an edit, so that they may come under other labels.
+    has_lost_an_edit: bool,
     /// The requests that it has had.
     pub posts: Vec<Vec<Arc<Alert>>>,
     /// Every incident there has been, with its rule.
@@ -136,6 +138,7 @@ impl World {
             most_open: 0,
             may_come_again: Default::default(),
             came_again: Vec::new(),
+            has_lost_an_edit: false,
             room,
             replicas,
             unsaved,
@@ -264,6 +267,7 @@ impl World {
     /// Puts a backup in the store's place, under coordinators that start afresh unless they `keep_running`.
     pub fn restore(&mut self, backup: Disk, keep_running: bool) {
         self.follow();
+        self.has_lost_an_edit |= backup.configs != self.disk.configs;
         self.disk = backup;
         self.disk.stored.alerts = Default::default();
         self.claim();
@@ -296,15 +300,17 @@ impl World {
         let rules_of =
             |version| RuleSet::parse(self.disk.configs.get(usize::try_from(version - 1).ok()?)?).ok();
         let (leader, began) = (&mut self.replicas[0], self.disk.stored.generation().began);
-        let is_restored = leader.notes().is_some_and(|it| it.cells.generation != began);
-        leader.take_over(self.takeover.clone(), rules_of);
-        for receiver in leader.book.present().into_iter().filter(|_| is_restored) {
-            let waiting = leader.undelivered(&receiver).unwrap();
-            let firing =
-                waiting.iter().filter(|it| it.alert.is_firing()).filter_map(|it| it.alert.incident_id());
-            self.may_come_again[usize::from(receiver == super::book::ALERTMANAGER)]
-                .extend(firing.filter(|id| *id < began));
+        if let Some(Notes { cells, .. }) = leader.notes().filter(|it| it.cells.generation != began) {
+            for (id, rule) in self.incidents.range(..began) {
+                for receiver in cells.receivers.keys() {
+                    let waits = *id > cells.through
+                        || cells.account(rule, receiver).is_some_and(|it| it.unheard.contains(id.0));
+                    self.may_come_again[usize::from(receiver == super::book::ALERTMANAGER)]
+                        .extend(waits.then_some(*id));
+                }
+            }
         }
+        leader.take_over(self.takeover.clone(), rules_of);
     }
 
     /// The next leaders have these webhooks.
@@ -549,7 +555,9 @@ impl World {
                 summaries.extend(alert.covers.map(|it| ((alert.rule(), alert.starts_at_unix_ms), it)));
             }
             assert!(
-                fired.iter().all(|(id, ids)| ids.len() <= self.pages_allowed(*id, name == "Alertmanager")),
+                fired.iter().all(|(id, ids)| ids.len() == 1
+                    || (self.has_lost_an_edit
+                        && ids.len() <= self.pages_allowed(*id, name == "Alertmanager"))),
                 "{name} had an incident under two ids"
             );
             let missed =
