@@ -9,6 +9,8 @@
 **Fix.** New pages are tried without that pause, up to 1,000 failures in a row. After a failure, or while a request hangs, the newest goes first. A retry leaves only when no rule has untried pages, other than a storm's, and never takes the last free place.
 In a true outage many more pages are now tried and set aside. So when the receiver is back, they return once to their places in the queue, and go worst first and in batches.
 
+**The first fix caused a bug,** which a tester of the fixes found. With no bound on that precedence, a page that had got one 500 waited 43 s for another rule's backlog at a slow receiver. Retries now give way for 3 s at a time: `a_page_that_failed_once_does_not_wait_for_a_backlog_of_its_own_rule_or_of_another`.
+
 **Why 1,000.** A page that got a 502 may have arrived, so no summary can stand for it. With no bound, a long outage in a flood would keep every page.
 
 **Cost.** A receiver that is down gets up to 50 requests a second for the first 20 s of a storm, where it got 20.

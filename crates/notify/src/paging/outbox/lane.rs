@@ -70,13 +70,17 @@ pub(super) struct Lane {
     newest_ms: u64,
     fresh_due_ms: u64,
     retry_due_ms: u64,
-    /// In a storm, retries and new pages take turns.
+    /// Its retries and new pages take turns, when both may leave.
     has_retried: bool,
 }
 
 impl Lane {
     pub fn failed(&self) -> usize {
         self.failed.len()
+    }
+
+    pub fn has_failed(&self, subject: Subject) -> bool {
+        self.failed.contains_key(&subject)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -110,7 +114,7 @@ impl Lane {
         mut may_leave: impl FnMut(Event) -> bool,
     ) -> Vec<(Subject, Event)> {
         let has_fresh = self.has_fresh(now_ms);
-        let gives_way = (std::mem::take(&mut self.has_retried) && has_fresh) || self.has_untried(now_ms);
+        let gives_way = std::mem::take(&mut self.has_retried) && has_fresh;
         let is_retrys_turn = may_retry && !is_last && !gives_way && now_ms >= self.retry_due_ms;
         while let Some(retry) =
             self.retries.iter().find(|it| it.1 <= now_ms).copied().filter(|_| is_retrys_turn)

@@ -91,6 +91,8 @@ pub(super) struct Outbox {
     /// The pages that were given up with that epoch. They may still arrive, and only a later epoch shows that they are older
     /// than their alerts' next pages.
     given_up: HashMap<Subject, Event>,
+    /// Since when retries have given way to pages that had not been tried. Once those are late anyway, the two take turns.
+    put_off_since_ms: Option<u64>,
     is_failing: bool,
     due_ms: u64,
     deliveries: u64,
@@ -133,13 +135,19 @@ impl Outbox {
             |shelf: &Shelf| shelf.owed(&self.receiver) > 0 || shelf.open.max() >= Some(FIRST_TICKET);
         let rules = rules.filter(|(_, shelf)| shelf.accounts.contains_key(&self.receiver) && is_owed(shelf));
         let rules = Vec::from_iter(rules.map(|(rule, _)| rule.clone()));
-        if self.has_retries_and_untried(book, now_ms, &rules) {
+        let has_both = self.has_retries_and_untried(book, now_ms, &rules);
+        self.put_off_since_ms = has_both.then(|| self.put_off_since_ms.unwrap_or(now_ms));
+        if self.puts_off_retries(now_ms) {
             let untried = self.next_of(book, now, notes, &rules, false);
             if untried.is_some() || self.is_draining {
                 return untried;
             }
         }
         self.next_of(book, now, notes, &rules, true)
+    }
+
+    fn puts_off_retries(&self, now_ms: u64) -> bool {
+        self.put_off_since_ms.is_some_and(|since_ms| now_ms < since_ms + PROMISE_MS)
     }
 
     fn has_retries_and_untried(&mut self, book: &Book, now_ms: u64, rules: &[String]) -> bool {
@@ -162,6 +170,7 @@ impl Outbox {
     ) -> Option<(u64, Vec<Page>)> {
         let (Capacity { batch, concurrency }, now_ms) = (self.capacity, now.steady_ms);
         let (at_work, is_last) = (self.at_work(now_ms), self.open.len() + 1 == concurrency + SLOW_MAX);
+        let is_put_off = self.puts_off_retries(now_ms);
         for rule in rules {
             self.note_storm(book, now.unix_ms, rule);
             // A receiver may be slow with every page. More of one rule's would then only queue there.
@@ -174,6 +183,7 @@ impl Outbox {
             let (shelf, lane) = (&book.shelves[rule], self.lanes.entry(rule.clone()).or_default());
             let account = &shelf.accounts[&self.receiver];
             lane.refresh(shelf, account);
+            let may_retry = may_retry && !(is_put_off && lane.has_untried(now_ms));
             let may_leave = |event: Event| {
                 let is_saved = notes.iter().all(|note| note.lets_leave(book, rule, &self.receiver, event));
                 self.needs_note |= !is_saved;
@@ -186,7 +196,8 @@ impl Outbox {
                 (shelf, account),
                 may_leave,
             );
-            if !events.is_empty() {
+            if let Some((subject, _)) = events.first() {
+                self.put_off_since_ms.take_if(|_| lane.has_failed(*subject));
                 return Some(self.begin(book, now_ms, rule.clone(), &events));
             }
         }

@@ -322,3 +322,26 @@ fn a_page_that_opens_together_with_many_that_hang_keeps_its_deadline() {
     world.run(3000);
     assert!(world.told().contains(&"+keyed 12".into()), "it waits");
 }
+
+#[test]
+fn a_page_that_failed_once_does_not_wait_for_a_backlog_of_its_own_rule_or_of_another() {
+    for (rule, (answer, takes_ms)) in
+        ["other", "keyed"].into_iter().cartesian_product([(REFUSES, 500), (HANGS, TIMEOUT_MS)])
+    {
+        let (mut world, is_first) = (World::new(), std::cell::Cell::new(true));
+        world.answer_ms = 500;
+        world.webhook = Box::new(move |it| {
+            if it.labels.get("key") == Some("99") && is_first.take() { answer } else { Answer::Takes }
+        });
+        world.turn(rule, 99..100);
+        world.turn("keyed", 0..90);
+        world.run(takes_ms + 4500);
+        let is_heard = world.told().contains(&format!("+{rule} 99"));
+        // Others that are taken meanwhile show that the receiver hangs on this page, which then waits 10 s.
+        world.run(10_000);
+        assert!(
+            is_heard || (answer == HANGS && world.told().contains(&format!("+{rule} 99"))),
+            "{rule} {answer:?}"
+        );
+    }
+}
