@@ -1,6 +1,7 @@
 //! Keys that take their limits from the rows of a table.
 
 use safezone_rules::table::Table;
+use safezone_store::json::State;
 
 use crate::incidents::told;
 use crate::stage::Stage;
@@ -35,6 +36,33 @@ fn no_wait_is_dated_from_before_the_edit_of_its_row() {
             stage.run(late_ms);
             assert!(stage.has_paged(), "it is late: {case}");
         }
+    }
+}
+
+#[test]
+fn a_key_that_has_left_puts_no_other_in_doubt_after_an_edit_or_a_restart() {
+    let config = format!(
+        "fields = {{ customer.type = 'string', origin.type = 'string', status.type = 'number' }}\n\
+         [[rule]]\nname = 'r'\nby = ['customer', 'origin']\n{OWN_LIMITS}"
+    );
+    for is_edited in [true, false] {
+        let mut stage = Stage::with_config(1, &config);
+        stage.customers =
+            [(); 3].map(|()| ["acme|east", "brief|east"].map(|it| (it.into(), [1_000, 0])).into());
+        stage.run(5_000);
+        apply_rows(&mut stage, "acme,0.05");
+        stage.run(10_000);
+        stage.customers.iter_mut().for_each(|customers| _ = customers.remove("brief|east"));
+        stage.run(10_000);
+        match is_edited {
+            true => stage.apply_rules(&format!("{config}keep_firing_for = '2s'")),
+            false => stage.restore(stage.back_up()),
+        }
+        stage.run(20_000);
+        assert_eq!(stage.look_up(&["acme", "east"]).unwrap().status, State::Safe);
+        stage.set(1, "brief|east", [1_000, 900]);
+        stage.run(5_000);
+        assert!(stage.has_paged());
     }
 }
 

@@ -664,7 +664,7 @@ impl Stage {
                 // Every keyed rule with two sums is about the same customers. Any other matches no record.
                 let dims = rule.condition.dims();
                 let customers = as_keys_of(rule, &self.customers[index]);
-                let rows = customers.iter().map(|(name, sums)| (GroupKey::new([name]), sums));
+                let rows = customers.iter().map(|(name, sums)| (GroupKey::new(name.split('|')), sums));
                 let table = GroupSums::from_rows(dims, rows.filter(|_| dims == 2));
                 let arrival = |name| self.arrivals[index].get(name).copied().unwrap_or_default();
                 let mut arrivals = safezone_protocol::PagedIntegers::default();

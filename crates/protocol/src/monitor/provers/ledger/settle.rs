@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use safezone_zones::{Condition, Side};
 
 use super::book::Marks;
+use super::findings::has_records;
 use super::proof::{KeyTally, Proof, Tally};
 use super::steps::Obstacles;
 use super::survey::{Attendance, STORM_KEYS, Survey};
@@ -205,7 +206,8 @@ impl LedgerProver {
         };
         // If the limit goes by a part of the key's name, only the kernel can tell.
         let is_unlisted = rule.has_own_limits() && !rule.lists_limits();
-        key.has_rows
+        // Where silent keys are not remembered, a row of zeros is of a key that has left, and no site has its name.
+        (key.has_rows && (has_records(sums) || rule.key_limits.forget_after_ticks > 0))
             && (is_unlisted
                 || is_across(&condition)
                 || condition.may_hide_a_crossing(sums)
