@@ -16,3 +16,9 @@ The test is `an_edit_keeps_a_page_open_until_the_records_that_opened_it_and_that
 
 **Tests.** `an_edit_resolves_no_page_whose_failure_is_in_a_past_that_the_log_lacks` was expected to fail, with logs that covered five minutes of ten. It now has logs that cover none. Its old input is `a_page_ends_once_its_edited_rule_is_back_over_unseen_for_of_its_window`, which expects the bias.
 `a_page_goes_on_while_the_window_of_its_edited_rule_fills` has the total.
+
+**A page that had waited out `for`** still resolved, as a tester of a8ed07c0 found: a burst of errors paged ten minutes later, when it had left the logs, and an edit of `where` then ended the page. The rule went by the time at which the page opened, and now goes by that at which its wait began.
+The test is `an_edit_keeps_a_page_open_whose_wait_began_in_a_part_that_the_logs_lack`.
+
+**What is left.** A page also opens long after its records if its rule has just been renamed or given another `by`. An edit of the sums within the next ten minutes then resolves it. The store does not say whether a crossing was seen to begin.
+To go by the whole window of the opening cut would need no such fact, but would keep every false page that an operator mends for a whole window.

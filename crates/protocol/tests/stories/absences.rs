@@ -832,6 +832,27 @@ fn an_edit_keeps_a_page_open_until_the_records_that_opened_it_and_that_the_logs_
     }
 }
 
+/// The sites' logs have ten minutes.
+#[test]
+fn an_edit_keeps_a_page_open_whose_wait_began_in_a_part_that_the_logs_lack() {
+    for (failing_from_s, is_kept) in [(30.0, true), (200.0, false)] {
+        let config =
+            "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'mean(x)[15m]'\nabove = 0.1\nfor = '5m'";
+        let mut stage = staged(config, [1; 3]);
+        stage.run_to(failing_from_s);
+        set_totals(&mut stage, [500; 3]);
+        stage.run_to(700.0);
+        stage.apply_rules(&format!("{config}\nwhere = 'x >= 0'"));
+        stage.gaps.fill(Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(100.0)));
+        set_totals(&mut stage, [1; 3]);
+        stage.run_to(990.0);
+        assert_eq!(told(&stage) == ["firing"], is_kept, "from {failing_from_s} s");
+        stage.gaps = Default::default();
+        stage.run_to(1_030.0);
+        assert_eq!(told(&stage), ["firing", "resolved"], "from {failing_from_s} s");
+    }
+}
+
 /// The logs have all but so many seconds of the window.
 fn told_after_an_edit_with_logs_that_lack(seconds: u64) -> Vec<&'static str> {
     let config =

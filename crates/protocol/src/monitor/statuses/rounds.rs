@@ -278,7 +278,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
 }
 
 /// After an edit, sites sum afresh what their logs still have. If most of those `at_hand` lack the start of a window, this is the
-/// last tick at which a page could have opened for records from that part.
+/// last tick at which a page could have opened for records from that part. One that waited out `for` opened so much later.
 fn lacks_openings_through(
     rule: &Rule,
     tick: Tick,
@@ -286,10 +286,12 @@ fn lacks_openings_through(
     gaps: &BTreeMap<SiteId, Gaps>,
 ) -> Option<Tick> {
     let through = |gaps: &Gaps| {
-        let lost = gaps.iter().filter(|gap| matches!(gap.cause, Caveat::ShortLog | Caveat::LacksField(_)));
+        let lost = gaps.iter().filter(|gap| {
+            gap.from == Tick(0) && matches!(gap.cause, Caveat::ShortLog | Caveat::LacksField(_))
+        });
         let through = lost.map(|gap| gap.through).max()?;
         let windows = rule.windows.iter().filter(|window| window.ticks_at(tick.0).start <= through.0);
-        windows.map(|window| through + window.offset_ticks).max()
+        windows.map(|window| through + window.offset_ticks + rule.for_ms.div_ceil(TICK_MS)).max()
     };
     gaps.values().filter_map(through).sorted().rev().nth(at_hand / 2)
 }
