@@ -115,8 +115,12 @@ impl Checkpoint {
         );
         out.write_all(MAGIC)?;
         let mut encoded = postcard::to_io(&(totals, &body), &mut out).map(drop);
-        if !body.window.distinct.is_empty() {
-            encoded = encoded.and_then(|()| postcard::to_io(&body.window.distinct, &mut out).map(drop));
+        let SavedWindow { distinct, misread, .. } = &body.window;
+        if !distinct.is_empty() || !misread.is_empty() {
+            encoded = encoded.and_then(|()| postcard::to_io(distinct, &mut out).map(drop));
+        }
+        if !misread.is_empty() {
+            encoded = encoded.and_then(|()| postcard::to_io(misread, &mut out).map(drop));
         }
         // Postcard does not pass on why a write failed.
         encoded.map_err(|error| out.get_mut().error.take().unwrap_or_else(|| io::Error::other(error)))?;
@@ -139,9 +143,12 @@ impl Checkpoint {
         let rest = content.strip_prefix(MAGIC).context("another release wrote it in another format")?;
         let (totals, body): (Vec<SavedTotals>, _) =
             postcard::take_from_bytes(rest).context("it is malformed")?;
-        Self::decode_body(body, known, |mut window: SavedWindow, sets| {
-            if !sets.is_empty() {
-                window.distinct = postcard::from_bytes(sets).ok()?;
+        Self::decode_body(body, known, |mut window: SavedWindow, mut rest| {
+            if !rest.is_empty() {
+                (window.distinct, rest) = postcard::take_from_bytes(rest).ok()?;
+            }
+            if !rest.is_empty() {
+                window.misread = postcard::from_bytes(rest).ok()?;
             }
             window.totals().zip(totals).for_each(|(place, totals)| *place = totals);
             Some(window)

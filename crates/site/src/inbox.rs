@@ -90,8 +90,8 @@ pub struct Requests {
     pub rules: Option<Arc<RuleSet>>,
     /// Rules that a coordinator has told a site that is no member.
     pub seed: Option<Arc<RuleSet>>,
-    /// The first leader's rules, if they read a field otherwise than the site has.
-    pub corrected_seed: Option<Arc<RuleSet>>,
+    /// The first leader's rules, if they read a field otherwise than the site has, and since when that may have been so.
+    pub corrected_seed: Option<(Arc<RuleSet>, Tick)>,
     pub auditable: Vec<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,
     pub lost_through: Option<Tick>,

@@ -47,8 +47,8 @@ enum Event {
 /// Whether the rules that have read the site's latest batches were the fleet's at the time.
 #[derive(Clone, Copy, PartialEq)]
 enum Seed {
-    /// The next leader's rules will tell.
-    Unchecked,
+    /// The next leader's rules will tell. They were until this tick.
+    Unchecked(Tick),
     /// It has been turned away as no member, so it was told of no edit.
     Outside,
     Checked,
@@ -93,7 +93,7 @@ pub async fn run(
         let mut uplink = Uplink {
             shared: Arc::clone(&shared),
             rules: Arc::clone(&boot.rules),
-            seed: if boot.edition.is_none() { Seed::Unchecked } else { Seed::Checked },
+            seed: if boot.edition.is_none() { Seed::Unchecked(Tick(0)) } else { Seed::Checked },
             queries: Queries::new(&shared, boot.incarnation),
             site: Site::new(boot).with_workers(WORKERS),
             mirror: mirror.clone(),
@@ -255,18 +255,20 @@ impl Uplink {
 
     fn note_order(&mut self, order: &Order) {
         lock(&self.shared.intake).sources.meet_leader();
+        let own_since = self.edition.borrow().map(|own| own.since);
+        let unchecked = Seed::Unchecked(own_since.map_or(Tick(0), |own| order.misread_since.unwrap_or(own)));
         // A store that has gone backward turns sites away too, and their rules are then the newer ones.
         if self.seed == Seed::Outside {
-            let is_newer = self.edition.borrow().is_none_or(|own| own.since < order.edition.since);
-            self.seed = if is_newer { Seed::Unchecked } else { Seed::Checked };
+            let is_newer = own_since.is_none_or(|own| own < order.edition.since);
+            self.seed = if is_newer { unchecked } else { Seed::Checked };
         }
         if self.seed == Seed::Checked
             && order.rules_digest != self.rules.digest()
             && self.has_missed(order.misread_since.unwrap_or(order.edition.since))
         {
-            self.seed = Seed::Unchecked;
+            self.seed = unchecked;
         }
-        if self.seed == Seed::Unchecked && order.rules_digest == self.rules.digest() {
+        if matches!(self.seed, Seed::Unchecked(_)) && order.rules_digest == self.rules.digest() {
             self.seed = Seed::Checked;
         }
     }
@@ -278,13 +280,11 @@ impl Uplink {
     }
 
     fn check_seed(&mut self, rules: &Arc<RuleSet>) {
-        if self.seed != Seed::Unchecked {
-            return;
-        }
+        let Seed::Unchecked(since) = self.seed else { return };
         self.seed = if self.rules.reads_like(rules) {
             Seed::Checked
         } else {
-            self.shared.inbox.ask(|requests| requests.corrected_seed = Some(Arc::clone(rules)));
+            self.shared.inbox.ask(|requests| requests.corrected_seed = Some((Arc::clone(rules), since)));
             Seed::Wrong
         };
     }

@@ -21,6 +21,11 @@ pub trait Visitor {
         true
     }
 
+    /// How the batches that were logged under some rules are to be given for others.
+    fn translation(&self, logged: &RuleSet, rules: &RuleSet) -> Translation {
+        Translation::new(logged, rules)
+    }
+
     /// Takes the batch at this position.
     fn batch(&mut self, position: u64, stamp: Stamp, batch: &Batch);
 
@@ -79,6 +84,10 @@ impl<'a, Sink> Summer<'a, Sink> {
 }
 
 impl<Sink: FnMut(Tick, Span, &Pane)> Visitor for Summer<'_, Sink> {
+    fn translation(&self, logged: &RuleSet, rules: &RuleSet) -> Translation {
+        Translation::new(logged, rules).for_sums_of(logged, rules)
+    }
+
     fn batch(&mut self, position: u64, stamp: Stamp, batch: &Batch) {
         self.panes.add(position, Pane::of(self.rules, batch).dated(stamp.backdated()));
     }
@@ -169,14 +178,15 @@ struct Reader<'a, V> {
 impl<V: Visitor> Reader<'_, V> {
     fn read(&mut self, segment: &Segment, contents: &Contents<'_>) -> anyhow::Result<()> {
         if let Some(header) = contents.header {
-            if segment.misread_fields(header).iter().any(|it| it == Misread::WEIGHT) {
+            let misread = segment.misread_fields(header);
+            if misread.iter().any(|it| it == Misread::WEIGHT) {
                 self.gaps.note(Caveat::LostInput, segment.last.tick);
                 return Ok(());
             }
-            self.logged_rules = segment.rules(header, &self.logged_rules)?;
+            self.logged_rules = segment.rules(header, &misread, &self.logged_rules)?;
         }
         let is_changed = self.logged_rules.fields() != self.rules.fields();
-        let translation = is_changed.then(|| Translation::new(&self.logged_rules, self.rules));
+        let translation = is_changed.then(|| self.visitor.translation(&self.logged_rules, self.rules));
         let mut next = segment.first.position;
         for groups in contents.groups.chunk_by(|a, b| a.tick == b.tick) {
             let tick = groups[0].tick;

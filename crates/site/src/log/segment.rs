@@ -77,22 +77,28 @@ impl Segment {
         }
     }
 
-    /// The fields that its batches have from other paths than the fleet's.
+    /// The fields that any of its batches has from another path than the fleet's.
     pub fn misread_fields(&self, header: Header<'_>) -> Vec<String> {
-        let of_header = |it: &Arc<Misread>| it.fields(xxh3_64(header.source.as_bytes()), self.first.position);
+        let positions = self.first.position..=self.last.position;
+        let of_header = |it: &Arc<Misread>| it.fields(xxh3_64(header.source.as_bytes()), positions);
         self.misread.as_ref().map(of_header).unwrap_or_default()
     }
 
-    /// The rules that its header names. `known` is tried first, as most segments share theirs.
-    pub fn rules(&self, header: Header<'_>, known: &Arc<RuleSet>) -> anyhow::Result<Arc<RuleSet>> {
-        let misread = self.misread_fields(header);
+    /// The rules that its header names, [without](Misread::without) some fields. `known` is tried first, as most segments
+    /// share theirs.
+    pub fn rules(
+        &self,
+        header: Header<'_>,
+        misread: &[String],
+        known: &Arc<RuleSet>,
+    ) -> anyhow::Result<Arc<RuleSet>> {
         if known.source().strip_prefix(if misread.is_empty() { "" } else { "\n" }) == Some(header.source) {
             return Ok(Arc::clone(known));
         }
         let rules = RuleSet::parse(header.source).with_context(|| {
             format!("{} was written by a release whose rules this one cannot read", self.path.display())
         })?;
-        Ok(Arc::new(if misread.is_empty() { rules } else { Misread::without(&rules, &misread) }))
+        Ok(Arc::new(if misread.is_empty() { rules } else { Misread::without(&rules, misread) }))
     }
 
     /// Durably cuts the file down to `bytes`. If that leaves nothing, it is removed.

@@ -40,6 +40,26 @@ impl Translation {
         Self { columns: new.fields().iter().map(source).collect() }
     }
 
+    /// The same, for batches that only the rules of `new` will read. An old "other" may be any value that its category has
+    /// gained since, and stays "other" if none of them tells those apart.
+    #[must_use]
+    pub fn for_sums_of(mut self, old: &RuleSet, new: &RuleSet) -> Self {
+        for (field, source) in self.columns.iter_mut().enumerate() {
+            if let Some((column, Conversion::Reindex(indexes))) = source
+                && let [FieldKind::Category { values: listed }, FieldKind::Category { values }] =
+                    [&old.fields()[*column].kind, &new.fields()[field].kind]
+            {
+                let unlisted =
+                    (0..=values.len()).filter(|it| values.get(*it).is_none_or(|it| !listed.contains(it)));
+                let unlisted = Vec::from_iter(unlisted);
+                if !new.rules().iter().any(|rule| rule.tells_apart(field, &unlisted)) {
+                    indexes[listed.len()] = i64::try_from(values.len()).ok();
+                }
+            }
+        }
+        self
+    }
+
     /// The new fields that come from an old one.
     pub fn made_of(&self, old: usize) -> impl Iterator<Item = usize> {
         let is_from =

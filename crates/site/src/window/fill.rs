@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use safezone_protocol::{Span, Tick};
-use safezone_rules::RuleSet;
+use safezone_rules::{Field, Rule, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::generation::{Generation, SavedGeneration, SavedReach};
@@ -37,6 +37,14 @@ pub(super) struct SavedFill {
     gaps: UnseenGaps,
 }
 
+fn fields_of<'a>(set: &'a RuleSet, rule: &'a Rule) -> impl Iterator<Item = &'a Field> + Clone {
+    rule.fields.iter().map(|&field| &set.fields()[field])
+}
+
+fn is_other_form(one: &Field, other: &Field) -> bool {
+    one.name == other.name && one.kind != other.kind
+}
+
 impl Fill {
     pub(super) fn new(
         rules: Arc<RuleSet>,
@@ -60,7 +68,17 @@ impl Fill {
 
     /// Leaves out the rules that are not waiting for it, and converts the old tables of the others. Both take a while, so
     /// they are for the builder to do, before the first push.
+    ///
+    /// A gap names its field, and the log may have one form of a field and lack another. So a fill is for one form of each,
+    /// and a version of a rule that reads another goes on waiting, for a fill of its own.
     pub fn narrow(&mut self) {
+        let (rules, mut taken) = (Arc::clone(self.rules()), Vec::<&Field>::new());
+        self.waiting.retain(|&index| {
+            let own = fields_of(&rules, &rules.rules()[index]);
+            let fits = !own.clone().any(|own| taken.iter().any(|other| is_other_form(own, other)));
+            taken.extend(Vec::from_iter(own.filter(|own| fits && !taken.contains(own))));
+            fits
+        });
         self.tables.convert_pasts();
         self.generation = Generation::new(Arc::new(self.generation.rules.only(&self.waiting)), Tick(0));
         self.tables = std::mem::take(&mut self.tables).only(&self.generation.rules);
@@ -83,6 +101,13 @@ impl Fill {
         Some(exact)
     }
 
+    /// What the log could not say for a rule of `set`. That it lacks a field says nothing of another form of that.
+    pub(super) fn gaps_of(&self, set: &RuleSet, rule: &Rule) -> UnseenGaps {
+        let filled = || self.rules().rules().iter().flat_map(|rule| fields_of(self.rules(), rule));
+        let alike = || fields_of(set, rule).filter(|own| !filled().any(|other| is_other_form(own, other)));
+        self.gaps.of_fields(|name| alike().any(|field| field.name == name))
+    }
+
     /// The rules that its panes must be made for.
     pub fn rules(&self) -> &Arc<RuleSet> {
         &self.generation.rules
@@ -98,8 +123,8 @@ impl Fill {
         assert!(self.ticks.contains(&tick), "tick {tick} was not asked for");
         let stamp = pane.stamp(tick);
         self.generation.push(stamp.dated, span, &pane.sums);
-        self.tables.push(stamp, span.first, &pane.keyed, Default::default());
-        self.distinct.push(stamp, &pane.sightings);
+        self.tables.push(stamp, span.first, &pane.keyed, Default::default(), &|_| true);
+        self.distinct.push(stamp, &pane.sightings, |_| true);
     }
 
     /// Does, after the last push, what the window would otherwise have to.

@@ -90,6 +90,7 @@ impl Format2Window {
             .chain(std::iter::repeat_with(SavedReach::default));
         Some(SavedWindow {
             distinct: Default::default(),
+            misread: Default::default(),
             tick,
             position,
             gaps,

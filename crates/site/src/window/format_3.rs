@@ -43,6 +43,7 @@ impl From<Format3Window> for SavedWindow {
             tables,
             absences,
             distinct: Default::default(),
+            misread: Default::default(),
         }
     }
 }

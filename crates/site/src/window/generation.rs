@@ -27,8 +27,8 @@ pub(super) struct Generation {
     last_position: u64,
 }
 
-/// Where one rule's sums lie in a generation.
-#[derive(Clone, Debug)]
+/// Where one rule's sums lie in a generation. By default it takes none from there.
+#[derive(Clone, Debug, Default)]
 pub(super) struct Lookup {
     parts: Vec<Part>,
 }

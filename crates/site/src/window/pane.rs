@@ -20,6 +20,8 @@ pub struct Pane {
     pub(super) dated: Option<Tick>,
     /// One for each required field; or none at all, if only the sums are known.
     pub(super) lacking: Vec<Lacking>,
+    /// The names of the fields that were read from other paths than the fleet's.
+    pub(super) misread: Vec<String>,
 }
 
 /// The batches that came in one tick, added up by date. Each pane has its first and last batch, and they are in the order
@@ -68,6 +70,16 @@ impl Pane {
     #[must_use]
     pub fn dated(self, dated: Option<Tick>) -> Self {
         Self { dated, ..self }
+    }
+
+    /// Keeps it from the rules that read one of these fields. All the panes of a tick have the same ones.
+    #[must_use]
+    pub fn with_misread(mut self, rules: &RuleSet, fields: &[String]) -> Self {
+        let misread = self.lacking.iter_mut().filter(|it| fields.contains(&rules.fields()[it.field].name));
+        for Lacking { required, lacking, leading, trailing, .. } in misread {
+            (*required, *lacking, *leading, *trailing) = (0, 0, 0, 0);
+        }
+        Self { misread: fields.into(), ..self }
     }
 
     /// Its ticks, if it came at this one.

@@ -93,8 +93,11 @@ impl Window {
     fn find(&mut self, rule: &Rule) -> Found {
         let (rules, tick) = (Arc::clone(self.rules()), self.tick);
         let mut found = Found { generations: Vec::new(), fills: Vec::new() };
+        let mut end = Tick(u64::MAX);
         for generation in self.generations.iter_mut().rev() {
-            let Some(lookup) = generation.lookup(&rules, rule, tick) else { break };
+            let ticks = generation.from..std::mem::replace(&mut end, generation.from);
+            let left_out = self.misread.leave_out(&rules, rule, &ticks).then(Lookup::default);
+            let Some(lookup) = left_out.or_else(|| generation.lookup(&rules, rule, tick)) else { break };
             let has_hole = generation.shortfall(rule, &lookup, tick).lacks_through >= Some(generation.from);
             found.generations.push(lookup);
             if has_hole || generation.from.0 <= rule.span_at(tick.0).start {
@@ -128,7 +131,7 @@ impl Window {
             let (fill, generations) = (&self.fills[index], generations[..after].to_vec());
             // A fill for a short window may also keep the sums over another rule's longer one, but lacks their older part.
             // That calls for another fill, unless the log has nothing older for the rule either.
-            let (first, of_log) = (fill.ticks().start, fill.gaps.of(self.rules(), rule));
+            let (first, of_log) = (fill.ticks().start, fill.gaps_of(self.rules(), rule));
             let gaps = if of_log.last_tick() < Some(first - 1) {
                 lacking_before(first)
             } else {

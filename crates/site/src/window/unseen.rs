@@ -44,8 +44,12 @@ impl UnseenGaps {
 
     /// Those that concern a rule of `set`.
     pub fn of(&self, set: &RuleSet, rule: &Rule) -> Self {
-        let is_read = |name: &str| rule.fields.iter().any(|&field| set.fields()[field].name == name);
-        Self(self.0.iter().filter(|(cause, _)| cause.field().is_none_or(is_read)).cloned().collect())
+        self.of_fields(|name| rule.fields.iter().any(|&field| set.fields()[field].name == name))
+    }
+
+    /// Those that are about no field, or about one that `is_read`.
+    pub(super) fn of_fields(&self, is_read: impl Fn(&str) -> bool) -> Self {
+        Self(self.0.iter().filter(|(cause, _)| cause.field().is_none_or(&is_read)).cloned().collect())
     }
 
     /// The last tick that any of them concerns.

@@ -1,13 +1,13 @@
 //! Going over to the fleet's rules from ones that were out of date: those of `--config`, or from before an edit that the site missed.
 //!
 //! An edit of a field's `path` keeps its sums, since the old path was right at the time. It was not for
-//! batches that came well after the edit.
+//! the batches that came after the edit, so those alone are misread.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use safezone_protocol::Term;
+use safezone_protocol::{Term, Tick};
 use safezone_rules::RuleSet;
 
 use super::Writer;
@@ -27,10 +27,10 @@ impl Writer {
         self.replace_seed(rules)
     }
 
-    /// The same with the rules of a leader.
-    pub(super) fn correct_seed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
+    /// The same with the rules of a leader. The site's own have been out of date `since` a tick.
+    pub(super) fn correct_seed(&mut self, rules: Arc<RuleSet>, since: Tick) -> anyhow::Result<()> {
         self.repair().and_then(|()| self.save_position())?;
-        self.replace_seed(rules)?;
+        self.replace_rules(rules, since)?;
         self.rules_are_saved = false;
         self.save_rules();
         Ok(())
@@ -38,7 +38,16 @@ impl Writer {
 
     /// Reads the log again for the fleet's rules, without the fields that were read otherwise than by those.
     pub fn replace_seed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
-        let seeds = logged_rule_sets(&self.data)?;
+        self.replace_rules(rules, Tick(0))
+    }
+
+    /// The same for the batches `since` a tick. The earlier ones were read rightly.
+    fn replace_rules(&mut self, rules: Arc<RuleSet>, since: Tick) -> anyhow::Result<()> {
+        // One that has yet to be written may have misread batches in its sums.
+        self.checkpoints.finish();
+        let (seeds, last_right) = logged_rule_sets(&self.data, since)?;
+        let removed = self.state.get().removed.filter(|it| it.tick < since).unwrap_or_default();
+        let positions = last_right.max(removed.position) + 1..=self.durable_position();
         if seeds.last().is_some_and(|seed| seed.weight_field() != rules.weight_field()) {
             tracing::warn!(
                 "the fleet has another weight_field, so the true counts of the records so far are lost"
@@ -55,9 +64,10 @@ impl Writer {
             if !fields.is_empty() {
                 tracing::warn!(
                     ?fields,
-                    "the fleet reads these fields from other paths, so the records so far lack them"
+                    %since,
+                    "the fleet reads these fields from other paths, so the records since then lack them"
                 );
-                Misread::save_more(&self.data, seed.digest(), self.durable_position(), fields)?;
+                Misread::save_more(&self.data, seed.digest(), positions.clone(), fields)?;
             }
         }
         self.log_failure("note the rules for audits", known_rules::note(&self.data, &rules));
@@ -66,14 +76,18 @@ impl Writer {
     }
 }
 
-/// Each once, in the order in which they were last used.
-fn logged_rule_sets(data: &Path) -> io::Result<Vec<RuleSet>> {
-    let (mut buffer, mut sets) = (Vec::new(), Vec::<RuleSet>::new());
+/// Those that have read a batch `since` a tick, each once and in the order in which they were last used; and the position of
+/// the last batch before that tick, or 0.
+fn logged_rule_sets(data: &Path, since: Tick) -> io::Result<(Vec<RuleSet>, u64)> {
+    let (mut buffer, mut sets, mut last_before) = (Vec::new(), Vec::<RuleSet>::new(), 0);
     for segment in Segment::list(&data.join(LOG_DIR))? {
         segment.read(&mut buffer)?;
-        let Some(header) = Contents::parse(&buffer).header else { continue };
+        let Contents { header, groups, .. } = Contents::parse(&buffer);
+        let (before, later) = groups.split_at(groups.partition_point(|group| group.tick < since));
+        last_before = before.last().map_or(last_before, |group| group.span().last);
+        let Some(header) = header.filter(|_| !later.is_empty()) else { continue };
         let known = sets.iter().position(|set| set.source() == header.source).map(|nth| sets.remove(nth));
         sets.extend(known.or_else(|| RuleSet::parse(header.source).ok()));
     }
-    Ok(sets)
+    Ok((sets, last_before))
 }

@@ -111,11 +111,11 @@ impl Distinct {
         Self(distinct.iter().map(entry).collect())
     }
 
-    /// Adds some batches. There are sightings for each rule, or none at all.
-    pub fn push(&mut self, stamp: Stamp, sightings: &[Sightings]) {
+    /// Adds some batches, for the rules by whose indexes `count_for` is true. There are sightings for each rule, or none at all.
+    pub fn push(&mut self, stamp: Stamp, sightings: &[Sightings], count_for: impl Fn(usize) -> bool) {
         for (entry, sightings) in self.0.iter().zip(sightings) {
             let until = entry.expiry(stamp.dated);
-            if until > stamp.tick {
+            if until > stamp.tick && count_for(entry.index) {
                 entry.sets.lock().add(sightings, (stamp.tick, until), entry.room);
             }
         }

@@ -43,6 +43,11 @@ impl KeyedRule {
 }
 
 impl Tables {
+    /// Gives each shape of rule a table of its own, until the next edit.
+    pub fn stop_sharing(&mut self) {
+        *self = std::mem::take(self).split(|_| true);
+    }
+
     /// Gives each shape of rule a table of its own, in the entries for which `is_wanted`.
     pub(super) fn split(mut self, is_wanted: impl Fn(&Entry) -> bool) -> Self {
         let users = Vec::from_iter((0..self.entries.len()).map(|entry| self.users_of(entry)));

@@ -1,10 +1,13 @@
 //! An edit lists one more value of a category, which the older records have as "other".
 
-use safezone_protocol::Caveat;
+use safezone_protocol::{Caveat, Tick};
 use safezone_zones::Finding;
 
 use super::Site;
 use super::rules::install;
+use crate::lock;
+use crate::log::reread::reread;
+use crate::window::Pane;
 
 const STEADY: [&str; 3] = ["east", "west", "images"];
 const CONCENTRATIONS: [&str; 2] =
@@ -135,5 +138,27 @@ fn sums_that_are_older_than_the_log_are_kept_across_a_change_of_type_only_if_the
             install(&mut site, &config(new));
             assert_eq!(site.window().1, caveat, "{rule} from {old} to {new}");
         }
+    }
+}
+
+/// An audit reads the log in this way.
+#[test]
+fn the_log_lacks_a_category_that_gained_a_value_only_for_a_rule_that_tells_that_from_other() {
+    let counts = [
+        ("value = 'count()'\nwhere = \"origin == 'east'\"", Some(100)),
+        ("value = 'count()'\nwhere = \"origin != 'east'\"", Some(200)),
+        ("value = 'count()'\nwhere = \"origin == 'images'\"", None),
+        ("value = 'count()'\nwhere = \"origin != 'other'\"", None),
+        ("value = 'count()'\nby = ['origin']", None),
+        ("value = 'entropy(origin)'", None),
+        ("value = 'distinct(origin)'", None),
+    ];
+    for (rule, expected) in counts {
+        let site = Site::after_listing_images("5m", CONCENTRATIONS[0], &format!("{rule}\nabove = 1"));
+        let (rules, mut count) = (&site.writer.rules, 0);
+        let rule = &rules.rules()[0];
+        let add = |_, _, pane: &Pane| count += if rule.is_keyed() { 0 } else { pane.sums_of(rule, None)[0] };
+        let gaps = reread(&lock(&site.writer.shared.catalog), rules, Tick(0)..Tick(u64::MAX), add).unwrap();
+        assert_eq!(gaps.last_of_a_field().is_none().then_some(count), expected, "{}", rules.source());
     }
 }

@@ -109,6 +109,30 @@ fn each_new_rule_covers_just_the_ticks_after_the_last_that_the_log_cannot_give_i
 }
 
 #[test]
+fn a_restart_during_a_switch_leaves_the_deciding_version_what_the_log_has_of_its_field() {
+    let number = |decimals| format!("type = 'number', decimals = {decimals}");
+    for by in ["", "by = ['k']"] {
+        let file = |x: &str, test: &str| {
+            let fields = format!("x = {{ {x} }}\nk = {{ type = 'string' }}");
+            format!("{}{by}\n{test}\n", config(&fields, "sum(x)"))
+        };
+        let mut site = Site::new(&file(&number(1), ""));
+        let last = site.take(&"{\"x\": 1, \"k\": \"a\"}\n".repeat(90)).tick;
+        let tested = |decimals| file(&number(decimals), "where = 'k != \"test\"'");
+        install(&mut site, &tested(1));
+        site.window();
+        let [running, edited] = [1, 2].map(|it| Arc::new(RuleSet::parse(&tested(it)).unwrap()));
+        install(&mut site, edited.replacing(&running, last.0).with_incoming().source());
+        site.restart();
+        site.window();
+        let sealed = if by.is_empty() { site.try_seal().unwrap() } else { site.seal_groups() };
+        assert_eq!(sealed.caveats(), [(1, lacks("x").unwrap())]);
+        let row = sealed.groups.first().and_then(|(_, table)| Some(table.iter().next()?.2.to_vec()));
+        assert_eq!(row.unwrap_or(sealed.sums)[..2], [90, 900]);
+    }
+}
+
+#[test]
 fn rough_numbers_do_not_count_for_a_limit_that_may_lie_within_their_error() {
     let old = config("x = { type = 'number' }", "mean(x)");
     let new =
