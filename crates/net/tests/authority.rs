@@ -39,6 +39,19 @@ fn a_renewal_keeps_withdrawals_and_the_ingest_token_even_once_the_nodes_director
 }
 
 #[test]
+fn a_withdrawn_token_stays_so_at_a_node_that_is_added_or_issued_afresh() {
+    let (_dir, mut authority) = with_two_sites();
+    let without_admin = renewed(&mut authority).unwrap().replace("\nadmin ", "\n# admin ");
+    fs::write(authority.node_dir("oslo").join("token-hashes.txt"), without_admin).unwrap();
+    for (name, revoked) in [("rome", &[][..]), ("oslo", &["oslo".into(), "rome".into()])] {
+        authority.revoke(revoked).unwrap();
+        authority.issue(Kind::Site, &[name.into()], &[], 1).unwrap();
+        let list = fs::read_to_string(authority.node_dir(name).join("token-hashes.txt")).unwrap();
+        assert!(list.contains("\n# admin ") && list.contains("\nread "), "{name} has {list}");
+    }
+}
+
+#[test]
 fn a_register_of_an_earlier_release_opens_and_gives_no_site_a_new_ingest_token_unasked() {
     let (dir, authority) = with_two_sites();
     fs::remove_dir_all(authority.node_dir("oslo")).unwrap();

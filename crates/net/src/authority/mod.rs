@@ -19,12 +19,13 @@ use register::{Register, check_host, check_name};
 use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::PemObject;
 use signer::{Signer, Subject};
-use token_lists::new_token;
+use token_lists::{Remembered, new_token};
 
 use crate::link::Role;
 use crate::security::{COORDINATOR_DNS_NAME, files, identity};
 use crate::{Permit, Scope};
 
+const NODES: &str = "nodes";
 const REGISTER: &str = "register.json";
 /// etcd's list of revoked certificates in DER, which is the only form that it reads from 3.6 on.
 const ETCD_REVOKED_DER: &str = "etcd-revoked.crl";
@@ -122,7 +123,7 @@ impl Authority {
 
     /// The directory to copy to a node, and to pass as its `--credentials`.
     pub fn node_dir(&self, name: &str) -> PathBuf {
-        self.dir.join("nodes").join(name)
+        self.dir.join(NODES).join(name)
     }
 
     /// Gives credentials to those of the nodes that have none yet, and names them. `{name}` in a host stands for each one's name.
@@ -133,6 +134,11 @@ impl Authority {
         hosts: &[String],
         days: u16,
     ) -> anyhow::Result<Vec<String>> {
+        // A token that is withdrawn at any node of a kind must not come back with the next.
+        let mut withdrawn = self.register.withdrawn.get(&kind).cloned().unwrap_or_default();
+        for (name, holder) in self.register.holders.iter_mut().filter(|(_, it)| it.kind == kind) {
+            withdrawn.extend(holder.withdrawn_tokens(&self.dir.join(NODES).join(name))?);
+        }
         let mut new = BTreeMap::new();
         for name in names {
             check_name(name)?;
@@ -148,7 +154,13 @@ impl Authority {
                 let serials = known.map(|it| it.serials.clone()).unwrap_or_default();
                 new.insert(
                     name.clone(),
-                    Holder { kind, hosts, expires_unix_s: 0, serials, tokens: Default::default() },
+                    Holder {
+                        kind,
+                        hosts,
+                        expires_unix_s: 0,
+                        serials,
+                        tokens: Remembered::without(withdrawn.clone()),
+                    },
                 );
             }
         }
@@ -196,7 +208,11 @@ impl Authority {
     pub fn revoke(&mut self, names: &[String]) -> anyhow::Result<()> {
         let is_new = |name: &&String| !self.register.being_revoked.contains(*name);
         self.check_held(&Vec::from_iter(names.iter().filter(is_new).cloned()))?;
-        for holder in names.iter().filter_map(|name| self.register.holders.remove(name)) {
+        for name in names {
+            let Some(mut holder) = self.register.holders.remove(name) else { continue };
+            // A list that cannot be read must not hold up a revocation.
+            let withdrawn = holder.withdrawn_tokens(&self.node_dir(name)).unwrap_or_default();
+            self.register.withdrawn.entry(holder.kind).or_default().extend(withdrawn);
             self.register.revoked_serials.extend(holder.serials);
         }
         self.register.being_revoked.extend(names.iter().cloned());

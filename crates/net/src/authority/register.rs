@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::token_lists::Remembered;
 
 /// What a node is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     /// A site
@@ -41,6 +41,9 @@ pub(super) struct Register {
     /// The nodes whose certificates are among those, but perhaps not yet in every list.
     #[serde(default)]
     pub being_revoked: BTreeSet<String>,
+    /// The hashes of the tokens that were withdrawn at nodes which have since been revoked, by their kind.
+    #[serde(default)]
+    pub withdrawn: BTreeMap<Kind, BTreeSet<String>>,
 }
 
 /// A name becomes a directory and part of a URI.

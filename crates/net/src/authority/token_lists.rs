@@ -28,20 +28,26 @@ pub(super) struct Remembered {
 }
 
 impl Holder {
-    /// Writes the list into the node's directory, from the tokens there and in the authority's.
-    pub(super) fn write_token_list(&mut self, dir: &Path, authority: &Path) -> anyhow::Result<()> {
-        let list = dir.join(files::TOKEN_HASHES);
+    /// The hashes that are withdrawn at this node, once any edit of the list in its directory has been taken in.
+    pub(super) fn withdrawn_tokens(&mut self, dir: &Path) -> anyhow::Result<BTreeSet<String>> {
+        let (list, withdrawn) = (dir.join(files::TOKEN_HASHES), &mut self.tokens.withdrawn);
         let last = list.exists().then(|| read(&list)).transpose()?;
         for (hash, is_withdrawn) in last.iter().flat_map(|text| text.lines()).filter_map(listed) {
-            let withdrawn = &mut self.tokens.withdrawn;
             if is_withdrawn {
                 withdrawn.insert(hash)
             } else {
                 withdrawn.remove(&hash)
             };
         }
+        Ok(withdrawn.clone())
+    }
+
+    /// Writes the list into the node's directory, from the tokens there and in the authority's.
+    pub(super) fn write_token_list(&mut self, dir: &Path, authority: &Path) -> anyhow::Result<()> {
+        let list = dir.join(files::TOKEN_HASHES);
+        self.withdrawn_tokens(dir)?;
         if self.kind == Kind::Site {
-            self.tokens.lacks_ingest_token |= last.is_none() && self.expires_unix_s > 0;
+            self.tokens.lacks_ingest_token |= !list.exists() && self.expires_unix_s > 0;
             self.tokens.update_ingest(dir)?;
         }
         let lines = [
@@ -65,6 +71,11 @@ impl Holder {
 }
 
 impl Remembered {
+    /// That of a new node.
+    pub fn without(withdrawn: BTreeSet<String>) -> Self {
+        Self { withdrawn, ..Self::default() }
+    }
+
     /// A site gets a new ingest token when it is first issued, or when that file alone has been deleted.
     fn update_ingest(&mut self, dir: &Path) -> anyhow::Result<()> {
         let file = dir.join(INGEST_TOKEN);
