@@ -80,6 +80,10 @@ impl RuleSet {
         fleet.1.insert("source_expiry".to_owned(), in_words(self.source_policy.expiry_ms));
         fleet.1.insert("coordinators_apart".to_owned(), in_words(self.coordinators_apart_ms));
         fleet.1.extend(self.weight_field.clone().map(|path| ("weight_field".to_owned(), path)));
+        fleet.1.extend(
+            self.hides_times()
+                .then(|| ("records' times".to_owned(), "not read, since `time` is a number".to_owned())),
+        );
         if let Some(freshness) = &self.freshness {
             fleet.1.insert("time_field".to_owned(), freshness.time_field.clone());
             fleet.1.extend(freshness.max_age_ms.map(|ms| ("max_age".to_owned(), in_words(ms))));

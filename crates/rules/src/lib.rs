@@ -59,6 +59,9 @@ pub use crate::sums::Lacking;
 use crate::sums::{Grouping, MergedRecipe, Node, Requirement, Split, Tally};
 pub use crate::window::Window;
 
+/// Where a record's time is looked for if nobody names its field.
+pub const USUAL_TIME_FIELD: &str = "time";
+
 /// A configuration file, checked and compiled.
 #[derive(Debug)]
 pub struct RuleSet {

@@ -6,6 +6,7 @@ use crate::error::Mistake;
 pub use crate::sections::{DEFAULT_NAMESPACE, check_name};
 use crate::sections::{HEADING, Part, parts};
 use crate::{ConfigError, RuleSet, Subject};
+use crate::{Field, FieldKind, USUAL_TIME_FIELD};
 
 pub(crate) fn check_headings(source: &str, parts: &[Part<'_>]) -> Result<(), Mistake> {
     parts.iter().try_for_each(|part| {
@@ -62,6 +63,13 @@ impl RuleSet {
         Self::parse(&join([DEFAULT_NAMESPACE].into_iter().chain(names).map(text_of)))
     }
 
+    /// Whether no namespace's records are dated, since one declares the usual place of times as a number, which may be a duration.
+    pub fn hides_times(&self) -> bool {
+        let is_number =
+            |it: &Field| it.path == USUAL_TIME_FIELD && matches!(it.kind, FieldKind::Number { .. });
+        self.freshness.is_none() && self.fields.iter().any(is_number)
+    }
+
     /// Something that `next` changes and that is not this namespace's alone, if there is any: a setting of the fleet, another
     /// namespace's rule, or a field that such a rule reads. It goes by what the two mean, and not by their text.
     pub fn changed_beyond(&self, next: &Self, namespace: &str) -> Option<Subject> {
@@ -69,9 +77,19 @@ impl RuleSet {
         for set in [self, next] {
             for rule in set.rules.iter().filter(|rule| rule.namespace != namespace) {
                 of_others.insert(Subject::Rule(rule.name.clone()));
-                of_others.extend(rule.fields.iter().map(|at| Subject::Field(set.fields[*at].name.clone())));
             }
         }
+        // Each namespace may have a default of its own, so what counts is the form in which the others read a field.
+        let read_by_others =
+            |set: &Self| {
+                let rules = set.rules.iter().filter(|rule| rule.namespace != namespace);
+                Vec::from_iter(rules.flat_map(|rule| {
+                    rule.fields.iter().map(|at| (rule.name.clone(), set.fields[*at].clone()))
+                }))
+            };
+        let after = read_by_others(next);
+        let changed = read_by_others(self).into_iter().filter(|read| !after.contains(read));
+        of_others.extend(changed.map(|(_, field)| Subject::Field(field.name)));
         self.diff(next).into_iter().map(|it| it.subject).find(|subject| of_others.contains(subject))
     }
 }

@@ -134,6 +134,18 @@ fn a_change_of_the_settings_or_of_what_another_team_reads_is_beyond_a_namespace(
 }
 
 #[test]
+fn a_field_that_stops_the_dating_of_every_namespaces_records_is_beyond_one() {
+    let next = apply(&base(), "web", "fields.took = { type = 'number', path = 'time' }").unwrap();
+    assert_eq!(base().changed_beyond(&next, "web"), Some(Subject::Fleet));
+}
+
+#[test]
+fn a_default_of_its_own_for_a_shared_field_is_not_beyond_a_namespace() {
+    let next = apply(&base(), "web", &file("", &format!("{NUMBER}, default = 0"), "w")).unwrap();
+    assert_eq!(base().changed_beyond(&next, "web"), None);
+}
+
+#[test]
 fn a_whole_configuration_means_the_same_with_the_line_ends_of_windows() {
     let whole = apply(&base(), "web", &file("window = '2s'", NUMBER, "w")).unwrap();
     assert_eq!(whole.diff(&RuleSet::parse_new(&whole.source().replace('\n', "\r\n")).unwrap()), []);
