@@ -7,7 +7,7 @@ use safezone_zones::{Limit, Statistic};
 use serde::{Deserialize, Serialize};
 
 /// No value is this far from 0. A limit there is never crossed, or always.
-pub(crate) const NEVER: f64 = 1e30;
+pub(crate) const NEVER: f64 = Limit::NEVER;
 
 /// A column's name as it is kept and compared: in lower case, with `_` for a space.
 pub fn column_name(written: &str) -> String {

@@ -37,6 +37,14 @@ pub enum Limit {
 }
 
 impl Limit {
+    /// No value is this far from 0. A limit there stands for having none.
+    pub const NEVER: f64 = 1e30;
+
+    /// Whether it stands for having none. Not even an infinite value is then across.
+    pub fn is_never(self) -> bool {
+        self.threshold().abs() == Self::NEVER
+    }
+
     /// The number, whichever side fires.
     pub fn threshold(self) -> f64 {
         let (Self::Above(threshold) | Self::Below(threshold)) = self;
@@ -176,7 +184,8 @@ impl Condition {
     /// They do not if the value tends away from the limit, or nowhere. A customer that has had no errors has 0/0 for its
     /// errors over their baseline. See `a_healthy_key_is_safe_although_its_formula_has_no_value`.
     pub fn may_hide_a_crossing(&self, sums: &[i128]) -> bool {
-        self.judge(sums) == Finding::Undefined(Undefined::OutOfDomain)
+        !self.limit.is_never()
+            && self.judge(sums) == Finding::Undefined(Undefined::OutOfDomain)
             && self.limit.is_across(judge::tendency(&self.statistic, sums))
             && self.default_zone().is_none_or(|zone| zone.margin(1.0, sums) < 0.0)
     }

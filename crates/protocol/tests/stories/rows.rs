@@ -273,3 +273,20 @@ fn rows_count_after_any_site_has_been_renamed() {
         assert_eq!(["acme", "bolt"].map(|key| stage.answer_for(key)), [Some("FIRING"); 2], "site {site}");
     }
 }
+
+#[test]
+fn a_key_with_no_limit_is_not_across_although_its_ratio_is_infinite() {
+    let rule = "value = 'count() / sum(status < 500)'\ntable = 't'\nabove = { column = 'most' }";
+    let mut stage = Stage::keyed(1, rule);
+    stage.customers = Default::default();
+    stage.run(5_000);
+    apply_rows(&mut stage, "acme,0.5");
+    stage.set(1, "acme", [900, 100]);
+    stage.run(3_000);
+    ["acme", "made-up"].iter().for_each(|key| stage.set(1, key, [900, 0]));
+    stage.run(3_000);
+    assert_eq!((told(&stage), stage.answer_for("made-up")), (vec!["firing"], Some("SAFE")));
+    apply_rows(&mut stage, "bolt,0.5");
+    stage.run(3_000);
+    assert_eq!((told(&stage), stage.answer_for("acme")), (vec!["firing", "resolved"], Some("SAFE")));
+}

@@ -296,7 +296,8 @@ impl Watch {
             key,
             sums: &sums,
             finding,
-            is_known,
+            // A key that has no limit is back even while it has no value.
+            is_known: is_known && !(rule.condition.limit.is_never() && finding.value().is_none()),
             is_deserted,
             crowded: (crowded, self.crowded_since.unwrap_or(tick)),
             met: self.met,
