@@ -132,6 +132,13 @@ impl Intake {
         for change in run {
             opened.extend(take(book, name, &Finding { change: change.clone(), basis: basis.clone() }));
         }
+        // No change ends the page that a rule had before it was grouped, and its state goes only after the edit.
+        if nth.is_none()
+            && first.group.is_empty()
+            && book.shelf(name).open_of(run[0].digest()).next().is_some()
+        {
+            self.unchecked.insert(name.to_owned(), 0..FIRST_TICKET);
+        }
         if opened.is_empty() {
             return;
         }

@@ -55,8 +55,7 @@ impl EditCheck {
             has_a_site(rule, old_fleet) && sites.all(|(old, new)| new.retired || old.group_in(rule).is_none())
         };
         let refusal = |new: &Rule| {
-            let old =
-                old_rules.rules().iter().find(|old| old.name == new.name && old.by_names == new.by_names)?;
+            let old = old_rules.rules().iter().find(|old| old.name == new.name)?;
             if let Some(field) = new.key_with_other_decimals_than(old) {
                 return Some(Refusal::RespellsKeys { rule: new.name.clone(), field: field.into() });
             }

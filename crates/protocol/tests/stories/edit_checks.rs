@@ -172,3 +172,12 @@ fn a_site_at_fault_that_is_renamed_keeps_its_page() {
         assert!(transcript.contains("FIRING") && told(&stage) == ["firing"], "{config}: {transcript}");
     }
 }
+
+#[test]
+fn grouping_a_rule_that_fires_by_a_label_that_no_site_has_is_refused() {
+    let mut stage = paged(&config("10s", IN_EUROPE));
+    stage.apply_rules(&config("10s", "by = ['site.regoin']"));
+    stage.run(5_000);
+    assert!(matches!(refusal(&mut stage), Some(Refusal::LeavesNoSite { .. })));
+    assert_eq!(told(&stage), ["firing"]);
+}
