@@ -30,19 +30,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::runtime::block_on(async {
         let client = Client::new(&args.client)?;
         let mut events = client.events(args.after);
-        let (mut across, mut has_gap) = (BTreeSet::new(), false);
+        let (mut across, mut has_gap, mut recovered) = (BTreeSet::new(), false, Vec::new());
         loop {
             match events.next().await? {
                 Event::Change(change) => {
-                    let mut changes = Vec::new();
                     if std::mem::take(&mut has_gap) {
                         events
                             .coming()
                             .chain([&*change])
                             .for_each(|current| _ = across.remove(&alert(current)));
-                        changes = look_up_recovered(&client, std::mem::take(&mut across)).await?;
+                        recovered.extend(look_up_recovered(&client, std::mem::take(&mut across)).await?);
+                        // The stream says that these were back by its last current status, and goes on from there.
+                        let through = events.coming().last().unwrap_or(&change).epoch;
+                        recovered.iter_mut().for_each(|it: &mut RuleStatus| it.epoch = it.epoch.min(through));
                     }
+                    let mut changes = Vec::from_iter(recovered.extract_if(.., |it| it.epoch <= change.epoch));
                     changes.push(*change);
+                    changes.sort_by_key(|it| it.epoch);
                     for change in
                         changes.iter().filter(|it| args.rule.as_ref().is_none_or(|rule| *rule == it.rule))
                     {

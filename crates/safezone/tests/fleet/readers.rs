@@ -105,7 +105,12 @@ async fn watch_says_which_groups_recovered_in_a_gap_of_the_history() -> Result<(
     bring(&fleet, "b", 99, "FIRING").await?;
     bring(&fleet, "c", 99, "FIRING").await?;
     Command::new("kill").args(["-CONT", &pid]).status()?;
-    wait_until("it is shown safe", PATIENCE, async || shows(State::Safe).await).await.map(drop)
+    wait_until("it is shown safe", PATIENCE, async || shows(State::Safe).await).await?;
+    let has_the_rest = async || fs::read_to_string(&output).ok().filter(|it| it.contains(r#""host":"c""#));
+    let printed = wait_until("the others are shown", PATIENCE, has_the_rest).await?;
+    let statuses = printed.lines().filter_map(|line| serde_json::from_str::<RuleStatus>(line).ok());
+    assert!(statuses.map(|it| it.epoch).is_sorted(), "{printed}");
+    Ok(())
 }
 
 #[tokio::test]

@@ -274,6 +274,20 @@ async fn a_fleet_keeps_its_id_through_the_loss_of_its_coordinators_disk_and_a_fo
 }
 
 #[tokio::test]
+async fn a_restore_brings_back_a_rule_that_has_moved_to_another_namespace() {
+    let cluster = Cluster::start(Spec::new(BINARY, BUSY, 1)).await.unwrap();
+    let [saved, none, moved] =
+        ["saved", "none.toml", "moved.toml"].map(|it| cluster.dir().join(it).display().to_string());
+    run(&cluster, &["store", "save", &saved]);
+    let before = cluster.get(COORDINATOR, "/v1/config").await.unwrap();
+    fs::write(&none, "# No rule.").and_then(|()| fs::write(&moved, BUSY)).unwrap();
+    run(&cluster, &["rules", "apply", &none]);
+    run(&cluster, &["rules", "apply", &moved, "--namespace", "web"]);
+    run(&cluster, &["store", "restore", &saved]);
+    assert_eq!(cluster.get(COORDINATOR, "/v1/config").await.unwrap()["source"], before["source"]);
+}
+
+#[tokio::test]
 async fn each_command_that_would_take_the_last_site_of_an_incident_needs_end_incidents() {
     let rules = format!("{BUSY}sites = \"name == 'site-0' and tier == 'edge'\"\n");
     let cluster = Cluster::start(Spec::new(BINARY, &rules, 2)).await.unwrap();

@@ -11,7 +11,7 @@ use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::{Applied, RunningConfig, SavedFleet, SavedSite, Site, Sites, TableList};
 use safezone_net::{ClientArgs, ClientError};
 use safezone_rules::RuleSet;
-use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, namespaces_in};
+use safezone_rules::namespace::{DEFAULT_NAMESPACE, check_name, join_files, namespaces_in};
 use safezone_rules::table::Table;
 
 use crate::commands::consent::Consent;
@@ -153,16 +153,24 @@ async fn replace_rules_and_tables(
             }
         }
     }
-    let mut warnings = client.apply(source, false).await.map_err(with_doubt)?.warnings;
+    let RunningConfig { source: running, .. } = client.get("/v1/config").await?;
+    let applied = match client.apply(source, false).await {
+        // A file with no heading replaces only the default namespace, and so may clash with the others. Empty ones cannot.
+        Err(ClientError::Refused { status, .. })
+            if status == 400 && unsaved(&running, source).next().is_some() =>
+        {
+            let emptied = unsaved(&running, source).map(|name| join_files(name, [("removed", "")]));
+            client.apply(&(source.to_owned() + &String::from_iter(emptied)), false).await
+        }
+        applied => applied,
+    };
+    let mut warnings = applied.map_err(with_doubt)?.warnings;
     for name in bridges.keys() {
         apply(name, tables[name].clone().into()).await?;
     }
     let running: RunningConfig = client.get("/v1/config").await?;
     let mut version = running.version;
-    for name in (&namespaces_in(&running.source) - &namespaces_in(source))
-        .into_iter()
-        .filter(|it| *it != DEFAULT_NAMESPACE)
-    {
+    for name in unsaved(&running.source, source) {
         Applied { version, warnings, .. } =
             client.apply_to(Some(name), "# Removed.", Some(version)).await.map_err(with_doubt)?;
     }
@@ -176,6 +184,11 @@ async fn replace_rules_and_tables(
         warnings = client.apply(source, true).await?.warnings;
     }
     Ok(warnings)
+}
+
+/// The namespaces that are running, and that the saved rules lack.
+fn unsaved<'a>(running: &'a str, saved: &'a str) -> impl Iterator<Item = &'a str> {
+    (&namespaces_in(running) - &namespaces_in(saved)).into_iter().filter(|it| *it != DEFAULT_NAMESPACE)
 }
 
 /// The files by their names, unless the rules or the fleet changed while they were read. The fleet's is the last, so a folder
