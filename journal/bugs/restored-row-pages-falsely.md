@@ -1,7 +1,7 @@
 # After a restore, a key pages by a limit that had been loosened
 
 **Fixed.** While the store lacks an edit of a table, no rule with limits from one pages: its crossings are [unconfirmed](../generations.md#what-rests-on-a-lost-edit).
-The test is `a_store_that_has_lost_rows_fires_by_those_that_it_has_and_pages_by_none_until_they_are_put_back`.
+The test is `a_store_that_has_lost_rows_is_uncertain_of_every_key_and_pages_for_none_until_they_are_put_back`.
 
 ## Before that
 

@@ -24,12 +24,12 @@ use crate::outputs::event::Departure;
 use crate::outputs::outbox::Outbox;
 pub use crate::outputs::outbox::Output;
 use crate::publish::HeldLease;
-use crate::sites::{Arrival, Screen};
+use crate::sites::{Arrival, MAX_TERM_LEAD_S, Screen};
 use crate::store::{self, Fleet, OpenIncidents, Refusal, Reply, Request, Stored};
 pub use crate::timing::STEP_MS;
 use crate::timing::{CUT_DEADLINE_MS, MAX_SKEW_MS, PATIENCE_MS};
 use crate::{
-    Bounds, CoordinatorId, Event, FleetId, GroupCursor, GroupView, MachineTime, Now, Progress, Reason,
+    Bounds, CoordinatorId, Epoch, Event, FleetId, GroupCursor, GroupView, MachineTime, Now, Progress, Reason,
     Recollection, SiteId, SiteView, Term, Tick, View, Work, Workers,
 };
 
@@ -378,6 +378,9 @@ impl Coordinator {
         if self.leader.as_ref().is_some_and(|leader| leader.is_out_of_epochs(now)) {
             self.elect(now, Input::OutOfEpochs);
         }
+        if self.leading().is_some_and(Leader::needs_new_term) {
+            self.elect(now, Input::EpochsKnown);
+        }
         if self.leading().is_some_and(|leader| !leader.is_silent(now)) {
             self.elect(now, Input::Heartbeat(self.election.term(), self.outbox.me));
         }
@@ -677,7 +680,11 @@ impl Coordinator {
         // A store that is lost may have given out epochs beyond those of its last term.
         let has_lost_epoch = report.witnessed.epoch > self.stored.epoch && own != Some(report.term);
         let beyond = Some(report.witnessed.epoch.term()).filter(|term| has_lost_epoch && *term > report.term);
-        let named = beyond.map_or(report.term, |term| Term(term.0 + 1));
+        // It may also have had the very term that a new store has begun with.
+        let knows_another_store = self.stored.epoch == Epoch(0) && report.witnessed.epoch > Epoch(0);
+        let repeated =
+            own.filter(|own| *own == report.term && knows_another_store && !self.screen.has_heard(site));
+        let named = beyond.or(repeated).map_or(report.term, |term| Term(term.0 + 1));
         let term =
             if self.screen.believes_term(now, site, named, own, &self.stored) { named } else { Term(0) };
         self.elect(now, Input::Report(term));
@@ -695,6 +702,17 @@ impl Coordinator {
         if let Some(leader) = &mut self.leader {
             leader.handle_report(now, site, arrival, report, &mut self.outbox);
         }
+    }
+
+    /// Elections among several coordinators can put a term ahead of the clock. So a store that has no change yet, and that no
+    /// coordinator remembers, gives out no epoch until a site has named its term, or the clock has passed any such term.
+    fn may_repeat_epochs(&self, now: Now) -> bool {
+        let mut members = self.stored.fleet.members().peekable();
+        self.outbox.coordinators > 1
+            && self.stored.recollection().epoch == Epoch(0)
+            && now.steady_ms < self.started_ms + 1_000 * MAX_TERM_LEAD_S
+            && members.peek().is_some()
+            && !members.any(|(site, _)| self.screen.has_heard(site))
     }
 
     /// Gives the election an input, and does what it asks for.
@@ -738,8 +756,10 @@ impl Coordinator {
                 (Action::PeerLost(_) | Action::FollowerJoined, None) => {}
             }
         }
+        let may_repeat_epochs = self.may_repeat_epochs(now);
         if let Some(leader) = &mut self.leader {
             leader.set_confirmed(self.election.is_confirmed(now));
+            leader.set_may_repeat_epochs(may_repeat_epochs);
             leader.set_queue_delay(self.queue_ms);
             leader.set_time_presumed(!self.clock.is_seconded(), self.clock.lag_ms());
         }

@@ -48,6 +48,14 @@ impl Leader {
         self.monitors_mut().for_each(|(monitor, scope)| monitor.start_afresh(scope));
     }
 
+    /// An empty store may begin with the configuration that the sites run. Every edition before theirs has then been replaced, and
+    /// a site that returns with one is behind.
+    pub(super) fn store_known_editions(&mut self) {
+        if let Some(tick) = self.sites.began_as_of().filter(|tick| !self.sites.knows_editions_before(*tick)) {
+            self.publisher.edit_lineage(|lineage| lineage.known_before = lineage.known_before.max(tick));
+        }
+    }
+
     /// Tells the store which rules and regions have been judged afresh. Old pages end by this, so it follows their alerts' states.
     pub(super) fn store_review(&mut self, now: Now) {
         let Review::Pending(known) = &self.publisher.lineage().generation.review else { return };

@@ -71,6 +71,10 @@ pub enum Cause {
     WithdrawnClaimLanded,
     #[error("the last term has used up its epochs")]
     OutOfEpochs,
+    #[error(
+        "the store is new, and this coordinator has only now learnt how far the epochs of an earlier one can have come"
+    )]
+    EpochsKnown,
     #[error("this coordinator chose its last term before it knew the fleet's time")]
     ClockSet,
     #[error("sites remember changes or edits that the store lacks, so it has been restored or lost")]

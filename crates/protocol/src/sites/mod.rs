@@ -24,7 +24,7 @@ pub(crate) use self::confirmations::Floors;
 pub(crate) use self::doubts::Doubts;
 pub(crate) use self::identity::Arrival;
 pub(crate) use self::lease::Departure;
-pub(crate) use self::screen::Screen;
+pub(crate) use self::screen::{MAX_TERM_LEAD_S, Screen};
 pub(crate) use self::tracker::SiteTracker;
 use crate::Now;
 use crate::message::Report;

@@ -117,6 +117,8 @@ pub(super) struct SiteProgress {
     edition: Option<Edition>,
     /// Its edition, if the store lacks that.
     pub lost_edition: Option<Edition>,
+    /// When the edition that it came with was made, if that is just like the one in force and the store has never had it.
+    pub alike_since: Tick,
     /// What its sums did not cover when it last spoke, for each rule that has gaps.
     pub gaps: Vec<(RuleIndex, Gaps)>,
     pub reported: Reported,
@@ -157,6 +159,8 @@ impl SiteProgress {
         self.edition = report.edition;
         self.follows_term |= expected.term == Some(report.term);
         self.lost_edition = report.edition.filter(|edition| expected.lacks(*edition));
+        let alike = report.edition.filter(|it| self.lost_edition.is_none() && expected.lineage.began_as(*it));
+        self.alike_since = alike.map_or(self.alike_since, |it| it.since.min(now.tick()));
         (self.spoke_ms, self.input, self.unlinked_ms) = (now.steady_ms, Some(report.input), None);
         // A site also sends routine reports through standbys, to test those links. That is no reason to reroute.
         if via.is_none() || report.standing.as_ref().is_none_or(|sent| sent.complete || sent.wants_ack) {

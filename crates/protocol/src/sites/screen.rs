@@ -13,7 +13,7 @@ use crate::{Epoch, Now, SiteId, Term, Tick};
 const MAX_TERM: Term = Term((1 << 53) / Epoch::PER_TERM - 1_000_000);
 
 /// A term is the second in which it began, or one more than the last. Quick elections put it at most this far ahead.
-const MAX_TERM_LEAD_S: u64 = 60;
+pub(crate) const MAX_TERM_LEAD_S: u64 = 60;
 
 /// One site's report alone ends a term at most once in this long.
 const DEPOSE_GAP_MS: u64 = 600_000;

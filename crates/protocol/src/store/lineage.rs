@@ -131,6 +131,12 @@ impl Lineage {
         self.current().is_some_and(is_alike) && !self.editions.contains(&edition)
     }
 
+    /// Whether the store began empty with the very rules and fleet of this edition, which an earlier store made.
+    pub(crate) fn began_as(&self, edition: Edition) -> bool {
+        let is_alike = |first: &Edition| first.since == Tick(0) && first.digest == edition.digest;
+        self.editions.first().is_some_and(is_alike) && !self.editions.contains(&edition)
+    }
+
     /// A term begins after these epochs. Those from before the generation are no longer of interest.
     pub(crate) fn note_skipped(&mut self, epochs: Range<Epoch>) {
         let epochs = epochs.start.max(Epoch(self.generation.began.0 + 1))..epochs.end;

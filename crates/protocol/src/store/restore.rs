@@ -73,7 +73,10 @@ impl Stored {
         let mut lineage = Arc::unwrap_or_clone(self.whole_lineage());
         let proofs =
             Vec::from_iter(recall.recollections.iter().filter(|it| lineage.was_restored(self.epoch, **it)));
-        let known_ids = proofs.iter().map(|it| it.fleet).chain([lineage.generation.fleet]);
+        // A store that began empty has made its id up. A fork was given one, and its sites may be copies of the original's.
+        let remembered =
+            proofs.iter().map(|it| it.fleet).filter(|_| lineage.generation.origin != Origin::Fork);
+        let known_ids = remembered.chain([lineage.generation.fleet]);
         let known_id = known_ids.into_iter().find(|id| *id != FleetId(0) && !recall.is_fork);
         let fleet = known_id.unwrap_or(recall.unused_id);
         let (began, begins) = (Epoch::start_of(term), recall.is_fork || !proofs.is_empty());

@@ -213,6 +213,22 @@ fn an_empty_store_with_the_running_rules_may_be_edited_before_every_site_has_dia
 }
 
 #[test]
+fn an_empty_store_with_the_running_rules_takes_a_site_that_missed_the_last_edit_for_behind() {
+    let (mut stage, _) = edited(1, edit_rules);
+    stage.cut_off.insert((2, 0));
+    stage.apply_rules(&config("10s", "# edited again"));
+    stage.run(5_000);
+    let running = stage.back_up();
+    stage.restore(Stored::new(running.rules, running.fleet));
+    stage.run(5_000);
+    stage.restore(stage.back_up());
+    stage.cut_off.clear();
+    stage.redial(2);
+    let transcript = stage.run(5_000);
+    assert!(is_safe(&stage), "{transcript}");
+}
+
+#[test]
 fn a_leader_that_starts_just_after_the_store_was_mended_does_not_call_a_forgotten_alert_safe() {
     let slow = config("10s", "for = '30s'");
     let mut stage = Stage::new(1);

@@ -35,6 +35,7 @@ mod lost_with_the_leader;
 mod mass_changes;
 mod message_sizes;
 mod mirrors;
+mod new_stores;
 mod old_disks;
 mod old_keys;
 mod outages;
