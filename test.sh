@@ -73,7 +73,7 @@ fuzz_targets() {
 }
 
 # The test of an upgrade runs it.
-last_release() { scripts/build-release.sh b222729a; }
+last_release() { scripts/build-release.sh a8ed07c0; }
 build() { cargo test --quiet --workspace --locked --no-run; }
 
 run_tests() { cargo nextest run --workspace --locked --no-tests warn --filterset "$1" "${arguments[@]}"; }

@@ -10,4 +10,4 @@
 
 **Fix.** The example reads `host`, as the others do. The runbook's commands copy to every machine, both members of a pair among them. The guides to tiers and pairs have the steps that they lacked.
 
-**Test.** `the_guides_leave_each_others_alerts_working`.
+**Test.** None of its own yet. The commands for pairs and for the upgrade run as written in the tests of the package.

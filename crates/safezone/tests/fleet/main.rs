@@ -17,6 +17,7 @@ mod dry_runs;
 mod explain;
 mod failover;
 mod gaps;
+mod harmless_past;
 mod harness;
 mod history;
 mod incidents;

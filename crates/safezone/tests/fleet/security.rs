@@ -10,6 +10,7 @@ use anyhow::Result;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use safezone_lab::cluster::{Cluster, Node, Role, Spec, wait_until};
+use safezone_net::ClientArgs;
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, safezone};
@@ -50,7 +51,7 @@ impl Secured {
         Self::lay_out_as(Spec { coordinators, ..Spec::new(BINARY, CONFIG, 2) }, flags)
     }
 
-    fn lay_out_as(spec: Spec, flags: &[&str]) -> Result<Self> {
+    pub fn lay_out_as(spec: Spec, flags: &[&str]) -> Result<Self> {
         let cluster = Cluster::lay_out(spec)?;
         let mut fleet = Self { pki: cluster.dir().join("pki"), cluster };
         fleet.certs(&["init"]);
@@ -84,6 +85,15 @@ impl Secured {
 
     pub fn certs(&self, args: &[&str]) {
         safezone(&[&["certs", "--dir", self.pki.to_str().unwrap()], args].concat());
+    }
+
+    /// What a client of a node needs. The token's path is relative to the authority's.
+    pub fn client(&self, url: &str, token_file: &str) -> ClientArgs {
+        ClientArgs {
+            token_file: Some(self.pki.join(token_file)),
+            ca: Some(self.pki.join("ca.pem")),
+            ..ClientArgs::plain(url)
+        }
     }
 
     /// The status code, which is 0 if there was no answer, and the body. Paths are relative to the authority's.

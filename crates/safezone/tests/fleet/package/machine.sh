@@ -16,7 +16,8 @@ scp)
 ssh)
     export MACHINE=$MACHINES/${1#root@}
     cd "$MACHINE/root"
-    exec sh -c "${2// \// $MACHINE/}" </dev/null
+    [[ $2 == tar\ * ]] || exec </dev/null
+    exec sh -c "${2// \// $MACHINE/}"
     ;;
 dpkg)
     # The machine has no other package, so the one that has useradd is the running system's.

@@ -4,6 +4,7 @@ mod data;
 mod pair;
 mod troubled;
 mod upgrade;
+mod upgrade_in_trouble;
 
 use safezone_lab::cluster::{Cluster, Node, wait_until};
 use serde_json::Value;

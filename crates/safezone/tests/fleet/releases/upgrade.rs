@@ -11,6 +11,7 @@ use super::{answer, assert_keeps, send};
 use crate::harness::{BINARY, audit, on_etcd};
 use crate::pages::chain::{PATIENCE, Received, start_alertmanager, start_receiver};
 
+pub const LAST_RELEASE: &str = "a8ed07c0";
 const SITES: usize = 3;
 const CONFIG: &str = r#"
 window = "1h"
@@ -23,7 +24,7 @@ rule = [
 ]
 "#;
 
-fn release(commit: &str) -> String {
+pub fn release(commit: &str) -> String {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-release.sh");
     let built = Command::new(script).arg(commit).output().unwrap();
     assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
@@ -44,7 +45,7 @@ async fn send_gzipped(cluster: &Cluster, attempt: u32) -> Value {
 }
 
 /// How many pages of a rule the webhook has held open, after each change of that number.
-fn open_pages(received: &Received, rule: &str) -> Vec<usize> {
+pub fn open_pages(received: &Received, rule: &str) -> Vec<usize> {
     let (received, mut open, mut counts) = (received.lock().unwrap(), BTreeSet::new(), Vec::new());
     for (_, page) in received.iter().filter(|(path, _)| path == "/webhook") {
         let labels = &page["alert"]["labels"];
@@ -92,7 +93,7 @@ async fn upgrade_site(cluster: &mut Cluster, site: usize) {
 #[test]
 fn the_version_is_not_that_of_the_last_release() {
     let version = |program: &str| Command::new(program).arg("--version").output().unwrap().stdout;
-    assert_ne!(version(BINARY), version(&release("b222729a")));
+    assert_ne!(version(BINARY), version(&release(LAST_RELEASE)));
 }
 
 /// Upgrades the standbys, the leader and then the sites.
@@ -118,7 +119,7 @@ async fn upgrade(cluster: &mut Cluster) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fleet_of_the_last_release_is_upgraded_one_node_at_a_time() {
-    let mut cluster = Cluster::lay_out(on_etcd(Spec::new(release("b222729a"), CONFIG, SITES))).unwrap();
+    let mut cluster = Cluster::lay_out(on_etcd(Spec::new(release(LAST_RELEASE), CONFIG, SITES))).unwrap();
     let (receiver, received) = start_receiver().await.unwrap();
     let alertmanager = start_alertmanager(&mut cluster, &receiver).unwrap();
     let coordinators = cluster.nodes(Role::Coordinator);
