@@ -133,8 +133,8 @@ impl Slot {
         !matches!(self.kind, Kind::Date | Kind::Time(Timing::Noticed))
     }
 
-    pub fn is_assumed_time(&self) -> bool {
-        matches!(self.kind, Kind::Time(Timing::Assumed))
+    pub fn is_live_time(&self) -> bool {
+        matches!(self.kind, Kind::Time(Timing::Declared | Timing::Assumed | Timing::Noticed))
     }
 
     pub fn path(&self) -> &str {

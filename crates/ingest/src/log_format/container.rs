@@ -3,13 +3,17 @@
 //! Both split a long line into pieces, and a piece of the other stream may come between two of them.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 
+use memchr::memmem::Finder;
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::{content, lines};
 use crate::json;
 use crate::records::Row;
+
+static LOG_KEY: LazyLock<Finder> = LazyLock::new(|| Finder::new(br#""log":"#));
 
 /// One line of a container's log file.
 pub(super) struct Envelope<'a> {
@@ -49,6 +53,8 @@ impl<'a> Envelope<'a> {
         match line {
             [b'0'..=b'9', _, _, _, b'-', _, _, b'-', _, _, b'T', ..] => Self::of_cri(line),
             _ if line.starts_with(br#"{"log":"#) => Self::of_docker(line),
+            // Another runtime, or a program in between, may order the keys otherwise. Most JSON logs begin with a time too.
+            [b'{', b'"', b'a' | b's' | b't', ..] if LOG_KEY.find(line).is_some() => Self::of_docker(line),
             _ => None,
         }
     }

@@ -323,6 +323,15 @@ fn dockers_own_fields_stay_beside_those_of_its_line() {
 }
 
 #[test]
+fn dockers_keys_may_come_in_any_order() {
+    let keys = [r#""log":"a b\n""#, r#""stream":"stderr""#, r#""time":"2027-01-04T18:50:09Z""#];
+    for order in [[1, 0, 2], [2, 1, 0]] {
+        let line = format!("{{{}}}", order.map(|it| keys[it]).join(","));
+        assert_eq!(read("$message", &line).unwrap()["message"], "a b", "{line}");
+    }
+}
+
+#[test]
 fn a_containers_lines_are_unwrapped_and_their_pieces_joined() {
     const TIME: &str = "2027-01-04T18:50:09.000000001Z";
     let cri =

@@ -178,12 +178,15 @@ mod tests {
         let haproxy = r#"1.2.3.4:5 [15/Jan/2027:07:58:55.000 +0000] fe be/a 0/0/0/-1/MS 504 1 - - sH-- 1/1/0/0/0 0/0 "GET / HTTP/1.1""#;
         let envoy = r#"[2027-01-15T07:58:55.000Z] "GET / HTTP/1.1" 504 UT 0 1 MS - "-" "-" "-" "-" "-""#;
         let decoders = Decoders::new(RuleSet::parse(MINUTE).unwrap().into(), Limits::default());
-        for (format, line) in [("haproxy_raw", haproxy), ("envoy", envoy)] {
+        let formats = [("haproxy_raw", haproxy), ("envoy", envoy)];
+        for ((format, line), dating) in
+            formats.into_iter().flat_map(|it| [(it, nameless(Some(true))), (it, nameless(None))])
+        {
             for (ms, late) in [("65000", 0), ("3", 1), ("-1", 1)] {
                 let (format, body) = (format.parse().unwrap(), line.replace("MS", ms) + "\n");
-                let decoder = decoders.get(Times::All, None);
+                let decoder = decoders.get(dating.times(), None);
                 let mut decoded = decoder.decode_log(&format, Encoding::Identity, body.as_bytes()).unwrap();
-                nameless(Some(true)).apply(&mut decoded, &decoders.rules, NOW, NOW.unix_ms);
+                dating.apply(&mut decoded, &decoders.rules, NOW, NOW.unix_ms);
                 assert_eq!((decoded.flaws.late, decoded.flaws.unreadable), (late, 0), "{body}");
             }
         }

@@ -144,13 +144,23 @@ impl Log {
             .for_each(|tick| note_blind(outside, site, tick));
 
         let is_named = outside.plan.shippers == Some(Shippers::Named);
-        let may_lag = is_named
-            && self.delivered.iter().any(|it| it.is_none_or(|it| tick > it + LAGS_AFTER_TICKS.start));
+        let is_behind =
+            |source: &usize| self.delivered[*source].is_none_or(|it| tick > it + LAGS_AFTER_TICKS.start);
+        let behind = Vec::from_iter((0..SOURCES).filter(|source| is_named && is_behind(source)));
         for (index, rule) in sealed.rules.rules().iter().enumerate() {
             let mut gaps = Gaps::of_rule(&sealed.gaps, index).iter();
             let is_late = gaps.any(|gap| gap.is_growing && gap.cause == Caveat::LateRecords)
                 && (self.may_fill_window(tick, rule.shortest_window_ticks())
                     || self.may_be_one_sources(tick));
+            // Weighing a source takes long, and matters only if the site has doubts.
+            let may_lag = match behind[..] {
+                [] => false,
+                [source] => {
+                    Gaps::of_rule(&sealed.gaps, index).forbid_safe()
+                        && self.is_small(source, sealed, index) != Some(true)
+                }
+                _ => true,
+            };
             if is_late || may_lag {
                 let of_site =
                     outside.record.uncounted.entry(rule.name.clone()).or_default().entry(site).or_default();
@@ -163,6 +173,40 @@ impl Log {
                 }
             }
         }
+    }
+
+    /// Whether a source has been well within the tolerance, by all records and by a rule's, over any span that a site may go by.
+    /// None if the log cannot say, as after an edit or beside another source's backlog.
+    fn is_small(&self, source: usize, sealed: &SealedTick, rule: usize) -> Option<bool> {
+        let (rules, last) = (&sealed.rules, self.delivered[source]?);
+        let window_ticks = rules.rules()[rule].windows.iter().map(|it| it.ticks).max()?;
+        let spans = [50, 75, 100, window_ticks];
+        let start = last - window_ticks.max(100);
+        self.entries.first().filter(|it| it.tick < start)?;
+        let (mut batches, mut arrived) = (Vec::new(), last);
+        for entry in self.entries.iter().rev().take_while(|it| it.tick > start) {
+            let written = entry.claim.as_ref()?.1;
+            let is_own = source_of(written) == source;
+            (entry.rules.0.digest() == rules.digest() && (is_own || entry.tick.since(written) < 10))
+                .then_some(())?;
+            arrived = if is_own { arrived.max(entry.tick) } else { arrived };
+            batches.push((
+                is_own,
+                written,
+                [entry.batch.records as u64, entry.pane(rules).counted(rules)[rule]],
+            ));
+        }
+        let count = |of_source: bool, end: Tick, span: u64, kind: usize| {
+            let within = batches.iter().filter(|it| it.0 == of_source && it.1 <= end && it.1 + span > end);
+            within.map(|it| it.2[kind]).sum::<u64>() as f64
+        };
+        let ends = [last, arrived, sealed.tick.min(arrived + LAGS_AFTER_TICKS.end)];
+        let most = 0.7 * rules.source_policy().tolerance;
+        Some(spans.into_iter().flat_map(|span| ends.map(|end| (span, end))).all(|(span, end)| {
+            let [all, of_rule] =
+                [0, 1].map(|kind| [count(true, last, span, kind), count(false, end, span, kind)]);
+            all[1] >= 100.0 && [all, of_rule].iter().all(|[own, others]| *own <= most * (own + others))
+        }))
     }
 
     /// Whether late records may be over 40% of one named source's last few requests.

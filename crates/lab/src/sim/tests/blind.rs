@@ -114,3 +114,20 @@ fn a_window_that_empties_and_fills_again_costs_no_report() {
         reports(vec![requests("acme-", 1, 0..80_000, 1000)])
     );
 }
+
+#[test]
+fn one_lagging_source_of_ten_is_tolerated_and_three_are_not() {
+    let plan = Plan { shippers: Some(crate::sim::Shippers::Named), ..plan(1, 3, FLOOD).0 };
+    for (percent, is_doubted) in [(10, false), (30, true)] {
+        let holdup = Fault::Backlog(1, crate::sim::Holdup { percent, trail_ms: None });
+        let outcome = run_unbroken(&plan, vec![episode(43_000, 10_000, holdup)]);
+        let mut uncounted = outcome.record.uncounted.values().flat_map(|it| it.values());
+        let during = safezone_protocol::Tick::at(outcome.start_ms + 51_000).0;
+        let is_excused = uncounted.any(|it| it.lagging.iter().any(|ticks| ticks.contains(&during)));
+        assert_eq!(
+            [span_of(&outcome, ReasonCode::SourceDown).is_some(), is_excused],
+            [is_doubted; 2],
+            "{percent}"
+        );
+    }
+}

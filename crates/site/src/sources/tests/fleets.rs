@@ -169,3 +169,16 @@ fn a_rule_is_in_doubt_just_when_the_dead_shippers_have_more_than_the_tolerance_o
     let judged = (0..seeds).map(run).fold([0; 2], |sum, more| [sum[0] + more[0], sum[1] + more[1]]);
     assert!(judged.iter().all(|times| *times > 1_000), "{judged:?}");
 }
+
+/// See journal/bugs/lagging-servers-customer-is-safe-or-silent.md.
+#[test]
+#[should_panic(expected = "a customer of the live server is in doubt")]
+fn a_lagging_sources_own_customer_puts_no_other_in_doubt() {
+    let (mut rig, shop) = (Rig::new(RULES), request("shop", 200).repeat(100));
+    rig.run(70, |rig| {
+        rig.ship("small", "", &request("acme", 200).repeat(10));
+        rig.ship("large", "", &shop);
+    });
+    rig.run(10, |rig| rig.ship("large", "", &shop));
+    assert!(!rig.gaps[2].forbid_safe(), "a customer of the live server is in doubt");
+}
