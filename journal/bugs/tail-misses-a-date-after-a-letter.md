@@ -9,4 +9,6 @@ Found by the outside review of a8ed07c0.
 **The fix.** A date may be next to a letter. For anything else that may be a date, `tail` reports a failure once its log has stopped growing and a later file has been written to.
 It does not follow that file, since a number that only looks like a date may be another server's.
 
+The first fix took `ip-172-31-10-25.log` for a dated log, and its busy neighbour for a successor, as a tester found. A successor's date must now have its full year, or be within a day of the file's own.
+
 **The test** is `a_dated_log_that_has_stopped_while_a_later_one_grows_is_a_failure`.

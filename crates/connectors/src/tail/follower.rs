@@ -97,8 +97,10 @@ impl Follower {
     /// Gives each log a chain. One that has appeared is read from its start. For logs that it has only now been given,
     /// `is_first` says whether it has never followed any.
     fn discover(&mut self, is_first: Option<bool>) -> anyhow::Result<()> {
-        let files;
-        (files, self.failure) = self.logs.files();
+        let (mut files, state);
+        ((files, self.failure), state) = (self.logs.files(), std::path::absolute(&self.args.state)?);
+        let own = ["lock", "batch", "new"].map(|it| state.with_added_extension(it));
+        files.retain(|it| *it != state && !own.contains(it));
         if let Some(failure) = self.failure.take_if(|_| is_first.is_some()) {
             bail!(failure);
         }

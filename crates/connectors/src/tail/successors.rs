@@ -33,7 +33,7 @@ pub struct Successors {
     /// With any other date.
     redated: String,
     /// Also with a number after the date, as when a day's file is full.
-    numbered: String,
+    numbered: [String; 3],
 }
 
 impl Successors {
@@ -46,7 +46,9 @@ impl Successors {
             dated += &letters.replace(|it: char| it.is_ascii_digit(), "[0-9]");
             rest = &rest[date.end()..];
         }
-        let numbered = format!("{dated}[-_.][0-9]*{}", rest.trim_start_matches('*'));
+        // A greater number may be a port.
+        let numbered =
+            ["[0-9]", "[0-7][0-9]", "0[0-9][0-9]"].map(|number| format!("{dated}[-_.]{number}{rest}"));
         (!dated.is_empty()).then(|| Self { redated: dated + rest, numbered })
     }
 
@@ -64,14 +66,45 @@ impl Successors {
             })
         };
         let redated = Matches::of(&self.redated).files.into_iter().filter(is_unread);
-        let redated = redated.filter(|it| *it > last.log || born(it) > born(&last.log));
+        let redated =
+            redated.filter(|it| has_true_date(it) && (*it > last.log || born(it) > born(&last.log)));
         // One that was there while the log still grew is another worker's.
-        let numbered = Matches::of(&self.numbered).files.into_iter().filter(is_unread);
-        let later = redated.chain(numbered.filter(|it| born(it) >= written.checked_sub(QUIET))).next()?;
+        let is_next = |path: &PathBuf| {
+            born(path) >= written.checked_sub(QUIET) && fs::metadata(&last.log).is_ok_and(|it| it.len() > 0)
+        };
+        let numbered = self.numbered.iter().flat_map(|it| Matches::of(it).files).filter(is_unread);
+        let later = redated.chain(numbered.filter(|it| is_next(it) && has_true_date(it))).next()?;
         Some(format!(
             "{} has stopped growing, and its server seems to go on in {}; give a pattern that matches both, in quotes",
             last.log.display(),
             later.display()
         ))
     }
+}
+
+/// Whether a path has a date with its full year, or else one within a day of its file's own. Other digits may be an id.
+fn has_true_date(path: &Path) -> bool {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let times = fs::metadata(path).into_iter().flat_map(|it| [it.created(), it.modified()]).flatten();
+    let times = Vec::from_iter(times);
+    let days = times.iter().flat_map(|time| [*time - DAY, *time, *time + DAY]);
+    let days = Vec::from_iter(
+        days.map(|it| humantime::format_rfc3339_seconds(it).to_string()[..10].replace('-', "")),
+    );
+    let is_true = |date: &str| {
+        let digits = date.replace(|it: char| !it.is_ascii_digit(), "");
+        let unix =
+            digits.parse().ok().and_then(|it| SystemTime::UNIX_EPOCH.checked_add(Duration::from_secs(it)));
+        date.contains(char::is_alphabetic) && date.contains("20")
+            || digits.len() >= 8
+                && digits.len() != 10
+                && [0, 4].iter().any(|at| digits[*at..].starts_with("20"))
+            || days.iter().any(|day| {
+                day.starts_with(&digits) || digits.starts_with(day) || digits.starts_with(&day[2..])
+            })
+            || unix.is_some_and(|unix| {
+                times.iter().any(|time| (*time - 7 * DAY..*time + 2 * DAY).contains(&unix))
+            })
+    };
+    ANY_DATE.captures_iter(&path.to_string_lossy()).any(|it| is_true(&it[1]))
 }

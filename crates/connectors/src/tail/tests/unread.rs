@@ -104,8 +104,8 @@ fn each_line_of_workers_whose_logs_are_named_as_rotations_counts_once_also_acros
     {
         for (is_there, is_running) in [(true, true), (true, false), (false, true), (false, false)] {
             let mut bench = Bench::given(pattern);
-            bench.write("web.log", numbered(5_000..5_500));
-            is_there.then(|| bench.write(worker, numbered(6_000..6_500)));
+            bench.write("web.log", "old\n".repeat(500));
+            is_there.then(|| bench.write(worker, "older\n".repeat(500)));
             let mut follower = bench.start();
             for turn in 0..5 {
                 bench.write("web.log", numbered(200 * turn..200 * turn + 100));
@@ -158,16 +158,28 @@ fn a_date_between_letters_stands_for_any_date() {
 
 #[test]
 fn a_dated_log_that_has_stopped_while_a_later_one_grows_is_a_failure() {
+    let day = |ahead: u64| {
+        let time = humantime::format_rfc3339_seconds(SystemTime::now() + Duration::from_secs(86_400 * ahead));
+        time.to_string()[..10].replace('-', "")
+    };
+    let (today, tomorrow, unix) = (day(0), day(1), safezone_net::now().unix_ms / 1_000);
+    let short = [&today, &tomorrow].map(|it| format!("u_ex{}.log", &it[2..]));
+    let monthly = ["202001", &today[..6]].map(|it| format!("access-{it}.log"));
+    let by_seconds = [unix - 86_400, unix].map(|it| format!("access_log.{it}"));
     for (log, other, is_later) in [
-        ("u_ex270110.log", "u_ex270111.log", true),
+        (&*short[0], &*short[1], true),
+        (&monthly[0], &monthly[1], true),
+        (&by_seconds[0], &by_seconds[1], true),
         ("2027/01/31/access.log", "2027/02/01/access.log", true),
         ("2027-01-10/access-20270110.log", "2027-01-11/access-20270111.log", true),
         ("access-10-Jan-2027.log", "access-11-Jan-2027.log", true),
-        ("access-202701.log", "access-202702.log", true),
-        ("access_log.1799971200", "access_log.1800057600", true),
+        ("access-10.01.2027.log", "access-11.01.2027.log", true),
         ("log20270110.txt", "log20270110_001.txt", true),
         ("web1.log", "web2.log", false),
         ("access-8080.log", "access-8443.log", false),
+        ("access-2027-01-10.log", "access-2027-01-10-443.log", false),
+        ("ip-172-91-10-25.log", "ip-172-91-11-17.log", false),
+        ("shop-910412.log", "shop-910511.log", false),
         ("u_ex270110-1.log", "u_ex270111-2.log", false),
     ] {
         let mut bench = Bench::given(&format!("@{log}"));
@@ -247,7 +259,7 @@ fn a_log_that_begins_as_its_sibling_does_is_read_once_it_differs() {
         }
         for turn in 0..3 {
             bench.drain(&mut follower);
-            bench.write("access_8080.log", numbered(probes + turn..probes + turn + 1));
+            bench.write("access_8080.log", format!("own-{turn}\n"));
         }
         assert_eq!(bench.drain(&mut follower).split(' ').count(), 2 * probes as usize + 3);
     }
@@ -285,4 +297,36 @@ fn a_large_directory_is_listed_again_as_soon_as_it_changes() {
         bench.write(&format!("7.log.{nth}"), "");
         assert_eq!(count(), nth);
     }
+}
+
+#[test]
+fn an_old_rotation_that_is_slowly_copied_back_is_not_sent() {
+    for (text, piece_bytes) in [(numbered(0..4_000), 1_000), ("no time\n".repeat(1_000), 999)] {
+        let mut bench = Bench::given("@web*");
+        bench.write("web.log", numbered(5_000..5_500));
+        let mut follower = bench.start();
+        for piece in text.as_bytes().chunks(piece_bytes) {
+            bench.write("web.log.9", piece);
+            assert_eq!(bench.drain(&mut follower), "");
+        }
+    }
+}
+
+#[test]
+fn the_lines_of_an_idle_worker_that_wakes_and_is_rotated_during_a_stop_are_sent() {
+    let mut bench = Bench::given("@*.log");
+    bench.write("web.log", "older\n".repeat(500));
+    bench.write_old("web.1.log");
+    bench.start().close().unwrap();
+    bench.write("web.1.log", "a\n");
+    bench.rename("web.1.log", "web.1.log.1");
+    assert_eq!(bench.drain(&mut bench.start()), "a");
+}
+
+#[test]
+fn its_own_state_is_no_log() {
+    let mut bench = Bench::given("@**");
+    let mut follower = bench.start();
+    bench.write("a.log", "a\n");
+    assert_eq!([bench.drain(&mut follower), bench.drain(&mut follower)], ["a"; 2]);
 }

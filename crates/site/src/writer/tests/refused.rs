@@ -295,7 +295,9 @@ fn a_sources_hole_outlasts_a_kill_just_after_its_return_also_on_a_full_disk() {
         site.writer.maintain().unwrap();
         site.restart_with(&config);
         // A file from before the return may lack a source, so the site also waits for the leader's copy of its list.
-        lock(&site.writer.shared.intake).sources.answer(Tick(0), Default::default());
+        if is_full {
+            lock(&site.writer.shared.intake).sources.answer(Tick(0), Default::default());
+        }
         // Where the return could not be saved, the hole grows until the source speaks again.
         let (gaps, seconds) = site.gaps();
         assert_eq!((seconds, gaps.is_growing()), (45 + u64::from(is_full), is_full), "{gaps:?}");
