@@ -22,3 +22,4 @@ The test is `an_edit_keeps_a_page_open_whose_wait_began_in_a_part_that_the_logs_
 
 **What is left.** A page also opens long after its records if its rule has just been renamed or given another `by`. An edit of the sums within the next ten minutes then resolves it. The store does not say whether a crossing was seen to begin.
 To go by the whole window of the opening cut would need no such fact, but would keep every false page that an operator mends for a whole window.
+`an_edit_keeps_a_page_open_that_a_renamed_rule_opened_for_records_that_the_logs_lack` is expected to fail.

@@ -853,6 +853,27 @@ fn an_edit_keeps_a_page_open_whose_wait_began_in_a_part_that_the_logs_lack() {
     }
 }
 
+/// See journal/bugs/edit-resolves-an-offset-rules-page.md.
+#[test]
+#[should_panic(expected = "the edit has resolved the page")]
+fn an_edit_keeps_a_page_open_that_a_renamed_rule_opened_for_records_that_the_logs_lack() {
+    let config = |name| {
+        format!("fields.x.type = 'number'\n[[rule]]\nname = '{name}'\nvalue = 'mean(x)[15m]'\nabove = 0.1")
+    };
+    let mut stage = staged(&config("r"), [1; 3]);
+    set_totals(&mut stage, [500; 3]);
+    stage.run_to(650.0);
+    stage.apply_rules(&config("renamed"));
+    stage.run_to(700.0);
+    let before = told(&stage);
+    assert_eq!(before.last(), Some(&"firing"));
+    stage.apply_rules(&format!("{}\nwhere = 'x >= 0'", config("renamed")));
+    stage.gaps.fill(Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(100.0)));
+    set_totals(&mut stage, [1; 3]);
+    stage.run_to(800.0);
+    assert_eq!(told(&stage), before, "the edit has resolved the page");
+}
+
 /// The logs have all but so many seconds of the window.
 fn told_after_an_edit_with_logs_that_lack(seconds: u64) -> Vec<&'static str> {
     let config =
