@@ -56,6 +56,11 @@ impl Field {
         (&self.name, &self.kind, self.default()) == (&other.name, &other.kind, other.default())
     }
 
+    /// Whether a series that has it is told from a log's line by that. A field that every record must have is the log's.
+    pub(crate) fn can_tell_a_series(&self) -> bool {
+        self.path == "__name__" || self.presence != Presence::Required
+    }
+
     /// Whether some records must have it.
     pub fn is_required(&self) -> bool {
         matches!(self.presence, Presence::Required | Presence::When(_))
@@ -119,6 +124,9 @@ pub struct Batch {
     pub dictionaries: Vec<Dictionary>,
     /// How many records each one counts as. It is empty if each counts as one.
     pub weights: Vec<u32>,
+    /// Whether its records are scraped series, at a site that has a log too. Both may tell of the same requests, so these count
+    /// only for the sums that read a field which tells the two apart.
+    pub is_beside_a_log: bool,
 }
 
 impl Batch {
@@ -129,6 +137,11 @@ impl Batch {
 
     /// Stands for a missing, null or empty field.
     pub const ABSENT: i64 = i64::MIN;
+
+    /// Whether any of its records has a field.
+    pub(crate) fn has(&self, field: usize) -> bool {
+        self.columns[field].iter().any(|&cell| cell != Self::ABSENT)
+    }
 
     /// Gives a column that is empty a cell for each record.
     pub fn spell_out(&mut self, field: usize) {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
+use super::{NodeId, Tally};
 use crate::{Batch, DefaultValue};
 
 /// The defaults of the fields that a graph reads, by index.
@@ -19,10 +20,12 @@ pub(super) struct Filled<'a> {
     columns: BTreeMap<usize, Rc<[i64]>>,
     /// That of every other field that no record has.
     absent: OnceCell<Vec<i64>>,
+    /// If the batch [is beside a log](Batch::is_beside_a_log): for each node, whether it is meant for its records.
+    meant: Option<Vec<bool>>,
 }
 
 impl<'a> Filled<'a> {
-    pub fn new(batch: &'a Batch, defaults: &'a Defaults) -> Self {
+    pub fn new(batch: &'a Batch, defaults: &'a Defaults, meant: Option<Vec<bool>>) -> Self {
         let mut shared = BTreeMap::<i64, Rc<[i64]>>::new();
         let fill = |(&field, default): (&usize, &DefaultValue)| {
             let after_texts = || i64::try_from(batch.dictionary(field).len()).expect("a length fits 63 bits");
@@ -36,7 +39,17 @@ impl<'a> Filled<'a> {
             };
             (field, column)
         };
-        Self { batch, defaults, columns: defaults.iter().map(fill).collect(), absent: OnceCell::new() }
+        Self { batch, defaults, columns: defaults.iter().map(fill).collect(), absent: OnceCell::new(), meant }
+    }
+
+    /// Whether its records may count for what is computed at a node.
+    pub fn is_for(&self, node: NodeId) -> bool {
+        self.meant.as_ref().is_none_or(|meant| meant[node])
+    }
+
+    /// Whether they may add to a tally.
+    pub fn adds_to(&self, tally: Tally) -> bool {
+        tally.inputs().any(|node| self.is_for(node))
     }
 
     pub fn records(&self) -> usize {

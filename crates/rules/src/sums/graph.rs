@@ -1,6 +1,6 @@
 //! What is computed for each record: integer terms and true-or-false tests, each distinct one held once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -131,17 +131,34 @@ pub(crate) struct Graph {
     keys: Vec<u64>,
     places: BTreeMap<Node, NodeId>,
     defaults: Defaults,
+    /// The fields that it reads, as far as they [can tell a series](Field::can_tell_a_series).
+    pub(super) series_fields: BTreeSet<usize>,
 }
 
 impl Graph {
     /// A batch as this graph's nodes read it.
     pub(super) fn fill<'a>(&'a self, batch: &'a Batch) -> Filled<'a> {
-        Filled::new(batch, &self.defaults)
+        Filled::new(batch, &self.defaults, batch.is_beside_a_log.then(|| self.meant_for(batch)))
+    }
+
+    /// For each node, whether it reads a field that tells the series of a batch from a log's lines.
+    fn meant_for(&self, batch: &Batch) -> Vec<bool> {
+        let mut is_meant = Vec::<bool>::with_capacity(self.nodes.len());
+        for node in &self.nodes {
+            is_meant.push(match node {
+                Node::Field(field) | Node::Present(field) | Node::Matches(field, _) => {
+                    self.series_fields.contains(field) && batch.has(*field)
+                }
+                _ => node.inputs().any(|input| is_meant[input]),
+            });
+        }
+        is_meant
     }
 
     /// Notes that a node reads this field, and gives the field's key.
     fn read(&mut self, index: usize, field: &Field) -> i128 {
         self.defaults.extend(field.default().map(|default| (index, default.clone())));
+        self.series_fields.extend(field.can_tell_a_series().then_some(index));
         field_key(field)
     }
 
@@ -243,6 +260,7 @@ impl Graph {
     /// Adds the nodes `steps` of another graph, and returns the place here of each, by its place there.
     pub(super) fn import(&mut self, other: &Self, steps: &[NodeId]) -> Vec<NodeId> {
         self.defaults.extend(other.defaults.clone());
+        self.series_fields.extend(&other.series_fields);
         let mut places = vec![0; other.nodes.len()];
         for &id in steps {
             places[id] = self.insert(other.nodes[id].moved(&places), other.keys[id]);

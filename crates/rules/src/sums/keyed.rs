@@ -45,6 +45,9 @@ impl Work<'_> {
     /// Says for each rule whether a record was left out only for lack of a key.
     pub fn accumulate(self, batch: &Batch, visit: impl FnMut(KeyRef, &[i128])) -> Vec<bool> {
         let batch = &self.graph.fill(batch);
+        if !self.tallies.iter().any(|&tally| batch.adds_to(tally)) {
+            return vec![false; self.counted.len()];
+        }
         let dims: usize = self.tallies.iter().map(|tally| tally.sums()).sum();
         let most_rows = batch.records().min(MAX_HELD_SUMS / dims.max(1));
         let mut table = Table {
@@ -81,7 +84,7 @@ impl<F: FnMut(KeyRef, &[i128])> Sink for Table<'_, F> {
     fn take<L: Lane>(&mut self, columns: &Columns<L>, records: Range<usize>) {
         let mut counted = Mask::default();
         for (has_keyless, &Counted { keyed, all }) in self.has_keyless.iter_mut().zip(self.work.counted) {
-            *has_keyless |= columns.mask(all).0 != columns.mask(keyed).0;
+            *has_keyless |= self.batch.is_for(keyed.id()) && columns.mask(all).0 != columns.mask(keyed).0;
             counted.0 |= columns.mask(keyed).0;
         }
         // Every tally passes only records that count for its rule, and those have all the key's fields.
@@ -98,10 +101,12 @@ impl<F: FnMut(KeyRef, &[i128])> Sink for Table<'_, F> {
         self.sums.resize(self.first_records.len() * dims, 0);
         let (mut first_sum, weights) = (0, self.batch.weights(records));
         for &tally in self.work.tallies {
-            columns.tally(tally, weights, |at, bin, amount| {
-                let sum = &mut self.sums[row_starts[at] + first_sum + bin];
-                *sum = sum.wrapping_add(amount);
-            });
+            if self.batch.adds_to(tally) {
+                columns.tally(tally, weights, |at, bin, amount| {
+                    let sum = &mut self.sums[row_starts[at] + first_sum + bin];
+                    *sum = sum.wrapping_add(amount);
+                });
+            }
             first_sum += tally.sums();
         }
         if self.sums.len() >= MAX_HELD_SUMS {

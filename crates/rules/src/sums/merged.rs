@@ -65,6 +65,7 @@ impl Sink for Pane<'_> {
         let weights = self.batch.weights(records);
         for (&tally, &start) in self.tallies {
             match tally {
+                _ if !self.batch.adds_to(tally) => {}
                 _ if weights.is_some() => columns.tally(tally, weights, |_, bin, amount| {
                     self.sums[start + bin] = self.sums[start + bin].wrapping_add(amount);
                 }),

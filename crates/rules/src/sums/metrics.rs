@@ -24,6 +24,11 @@ impl RuleSet {
 }
 
 impl Rule {
+    /// Whether any series [beside a log](crate::Batch::is_beside_a_log) can count for it.
+    pub fn can_tell_series(&self) -> bool {
+        !self.recipe.graph.series_fields.is_empty()
+    }
+
     /// For each of its sums, whether a record of this metric may add to it.
     pub fn sums_of_metric(&self, metric: &str) -> Vec<bool> {
         let by_name = SUFFIXES.map(|suffix| self.known_by_name(&format!("{metric}{suffix}")));

@@ -60,9 +60,19 @@ impl Requirement {
             let worst = found.chain([unbounded]).max_by_key(|it| (it.trailing, it.lacking));
             Lacking { max, ..worst.unwrap_or(unbounded) }
         };
+        let is_of_a_log = batch.is_beside_a_log && !self.is_for_series(batch, rules);
         [unbounded]
             .into_iter()
             .chain(rules.bounds().iter().filter(|(field, _)| *field == self.field).map(within))
+            .map(move |it| {
+                if is_of_a_log { Lacking { field: it.field, max: it.max, ..Lacking::default() } } else { it }
+            })
+    }
+
+    /// Whether some rule reads its field of the series in a batch that [is beside a log](Batch::is_beside_a_log).
+    fn is_for_series(&self, batch: &Batch, rules: &RuleSet) -> bool {
+        let tells = |&field: &usize| rules.fields()[field].can_tell_a_series() && batch.has(field);
+        rules.rules().iter().any(|rule| rule.fields.contains(&self.field) && rule.fields.iter().any(tells))
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use super::Recipe;
 use super::columns::{Columns, Lane, Sink};
+use super::filled::Filled;
 use super::mask::{CHUNK_RECORDS, Mask};
 use crate::distinct::Counted;
 use crate::group::SEPARATOR;
@@ -86,9 +87,13 @@ impl Split {
         };
         let Some(group) = self.group.iter().map(cells).collect() else { return };
         let known = KnownRows::new(&self.by, batch);
-        let mut adder = Adder { split: self, batch, is_in_window, group, known, key: Vec::new(), rows };
-        let Recipe { graph, steps, .. } = &*self.recipe;
-        graph.evaluate(steps, &graph.fill(batch), &mut adder);
+        let Recipe { graph, steps, tallies, .. } = &*self.recipe;
+        let filled = &graph.fill(batch);
+        if tallies.iter().any(|&tally| filled.adds_to(tally)) {
+            let key = Vec::new();
+            let mut adder = Adder { split: self, batch, filled, is_in_window, group, known, key, rows };
+            graph.evaluate(steps, filled, &mut adder);
+        }
     }
 }
 
@@ -157,6 +162,7 @@ impl<'a> KnownRows<'a> {
 struct Adder<'a, R> {
     split: &'a Split,
     batch: &'a Batch,
+    filled: &'a Filled<'a>,
     is_in_window: &'a [bool],
     /// For each field of the group's key, its column and the cells that belong to the group.
     group: Vec<(&'a [i64], Vec<i64>)>,
@@ -177,7 +183,8 @@ impl<R: SplitRows> Sink for Adder<'_, R> {
             .for_each_index(|at| starts[at] = self.row_of(records.start + at) * self.is_in_window.len());
         let (sums, mut first) = (self.rows.sums(), 0);
         for &tally in &self.split.recipe.tallies {
-            let among = Mask(if self.is_in_window[first] { selected } else { 0 });
+            let among =
+                Mask(if self.is_in_window[first] && self.filled.adds_to(tally) { selected } else { 0 });
             columns.tally_among(among, tally, self.batch.weights.get(records.clone()), |at, bin, amount| {
                 let sum = &mut sums[starts[at] + first + bin];
                 *sum = sum.wrapping_add(amount);

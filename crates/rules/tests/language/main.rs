@@ -14,6 +14,7 @@ mod groups;
 mod mistakes;
 mod namespaces;
 mod overlap;
+mod series;
 mod sums;
 mod tables;
 mod values;

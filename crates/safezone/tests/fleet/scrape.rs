@@ -80,6 +80,20 @@ impl Exporter {
     }
 }
 
+/// Starts one in the cluster's folder, and gives its URL.
+pub fn start_prometheus(cluster: &mut Cluster, config: &str) -> Result<String> {
+    fs::write(cluster.dir().join("prometheus.yml"), config)?;
+    let address = cluster.free_address()?;
+    let mut prometheus = Command::new("prometheus");
+    prometheus.args([
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=tsdb",
+        &format!("--web.listen-address={address}"),
+    ]);
+    cluster.group().spawn(prometheus.current_dir(cluster.dir()).stderr(Stdio::null()))?;
+    Ok(format!("http://{address}"))
+}
+
 struct Rig {
     cluster: Cluster,
     exporters: Vec<(String, Arc<Mutex<Exporter>>)>,
@@ -111,20 +125,9 @@ impl Rig {
             "{{ job_name: edge, scrape_interval: 1s, static_configs: [{{ targets: {targets:?} }}] }}"
         );
         fs::write(cluster.dir().join("alerts.yml"), ALERTS)?;
-        fs::write(
-            cluster.dir().join("prometheus.yml"),
-            format!("rule_files: [alerts.yml]\nscrape_configs: [{job}]"),
-        )?;
-        let address = cluster.free_address()?;
-        let mut prometheus = Command::new("prometheus");
-        prometheus.args([
-            "--config.file=prometheus.yml",
-            "--storage.tsdb.path=tsdb",
-            &format!("--web.listen-address={address}"),
-        ]);
-        cluster.group().spawn(prometheus.current_dir(cluster.dir()).stderr(Stdio::null()))?;
-        let mut rig =
-            Self { cluster, exporters, scrapers: Vec::new(), prometheus: format!("http://{address}") };
+        let prometheus =
+            start_prometheus(&mut cluster, &format!("rule_files: [alerts.yml]\nscrape_configs: [{job}]"))?;
+        let mut rig = Self { cluster, exporters, scrapers: Vec::new(), prometheus };
         rig.scrapers = vec![rig.scrape(0)?, rig.scrape(1)?];
         Ok(rig)
     }
@@ -234,4 +237,56 @@ async fn an_exporter_or_a_scraper_that_is_down_is_never_calm_and_resolves_no_pag
 
     rig.scrapers[1].kill()?;
     rig.until_surge_is("reason_code", "source_down").await
+}
+
+const LOG_AND_SERIES: &str = r#"
+window = "10m"
+fields = { __name__ = { type = "string", default = "-" }, status.type = "number" }
+rule = [
+    { name = "lines", value = "count()", above = 1e9 },
+    { name = "errors", value = "mean(status >= 500)", above = 0.5 },
+    { name = "series", value = "count()", where = "__name__ == 'requests_total'", above = 1e9 },
+]
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sites_log_and_its_scraped_counters_each_count_for_their_own_rules_also_after_a_restart()
+-> Result<()> {
+    const SITE: Node = Node::Site(0);
+    let mut cluster = Cluster::start(Spec::new(BINARY, LOG_AND_SERIES, 1)).await?;
+    let series = "{\"__name__\": \"requests_total\"}\n".repeat(40);
+    let batches =
+        [("source=log", "{\"status\": 200}\n".repeat(7)), ("source=exporter&metric=requests_total", series)];
+    for (source, body) in batches {
+        let url = format!("{}/v1/records?{source}&every_ms=300000&from_age_ms=100", cluster.url(SITE));
+        cluster.http().post(url).body(body).send().await?.error_for_status()?;
+        let is_listed = async || cluster.get(SITE, "/v1/sources").await.filter(|it| it.get("log").is_some());
+        wait_until("the log is listed", PATIENCE, is_listed).await?;
+    }
+    for is_restarted in [false, true] {
+        if is_restarted {
+            cluster.restart(SITE).await?;
+        }
+        let counts = async || {
+            let sums = cluster
+                .http()
+                .get(format!("{}/v1/sums", cluster.url(SITE)))
+                .send()
+                .await
+                .ok()?
+                .text()
+                .await
+                .ok()?;
+            let of = |rule: &str| {
+                sums.lines().find(|it| it.contains(rule))?.rsplit(' ').next()?.parse::<u64>().ok()
+            };
+            of("rule=\"lines\"").zip(of("rule=\"series\"").filter(|it| *it > 0))
+        };
+        assert_eq!(wait_until("the series count", PATIENCE, counts).await?, (7, 40));
+        let is_safe = async || {
+            cluster.get(Node::Coordinator(0), "/v1/rules/errors").await.filter(|it| it["status"] == "SAFE")
+        };
+        wait_until("the series raise no doubt of the log's field", PATIENCE, is_safe).await?;
+    }
+    Ok(())
 }

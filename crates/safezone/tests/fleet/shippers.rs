@@ -29,19 +29,20 @@ const STEP: Duration = Duration::from_millis(100);
 const STEADY: [u64; 2] = [9, 1];
 
 /// The limits leave room for the fifth of a site that may lag, and for the second or two that every source is behind.
+/// Each rule reads a field that is not required, so that it counts the scraped servers beside those with a log.
 const CONFIG: &str = r#"
 window = "12s"
 lease = "3s"
-fields = { status.type = "number", customer.type = "string" }
+fields = { status = { type = "number", required = false }, customer.type = "string" }
 rule = [
-    { name = "all", value = "count()[1h]", above = 1e15 },
-    { name = "open", value = "rate()", above = 1300 },
-    { name = "surge", value = "rate()", above = 2900 },
-    { name = "fall", value = "rate()", below = 1400 },
+    { name = "all", value = "count()[1h]", where = "status > 0", above = 1e15 },
+    { name = "open", value = "rate()", where = "status > 0", above = 1300 },
+    { name = "surge", value = "rate()", where = "status > 0", above = 2900 },
+    { name = "fall", value = "rate()", where = "status > 0", below = 1400 },
     { name = "failure", value = "mean(status >= 500)", above = 0.15 },
-    { name = "above-the-past", value = "count()[6s] - 2 * count()[6s] offset 6s", above = 0 },
-    { name = "below-the-past", value = "2 * count()[6s] - count()[6s] offset 6s", below = 0 },
-    { name = "customer-fall", value = "rate()", by = ["customer"], below = 1400 },
+    { name = "above-the-past", value = "count()[6s] - 2 * count()[6s] offset 6s", where = "status > 0", above = 0 },
+    { name = "below-the-past", value = "2 * count()[6s] - count()[6s] offset 6s", where = "status > 0", below = 0 },
+    { name = "customer-fall", value = "rate()", where = "status > 0", by = ["customer"], below = 1400 },
 ]
 "#;
 

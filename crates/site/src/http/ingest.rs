@@ -343,7 +343,9 @@ impl Api {
         if self.shared.is_too_far_ahead() {
             decoded.drop_all_as_late();
         }
-        let Decoded { batch, flaws, .. } = decoded;
+        let Decoded { mut batch, flaws, .. } = decoded;
+        batch.is_beside_a_log =
+            upload.claim.as_ref().is_some_and(|it| lock(&self.shared.intake).sources.is_beside_a_log(it));
         let limit = self.room.max_body_bytes();
         let pane = Pane::within(&rules, &batch, limit);
         let pane =

@@ -13,6 +13,9 @@ use crate::varint;
 const BLOCK_VALUES: usize = 128;
 /// Set in a block's width if its largest code stands for an absent value.
 const HAS_ABSENT: u8 = 0x80;
+/// Comes before the dictionaries of a batch that [is beside a log](Batch::is_beside_a_log). It spells the first field's
+/// dictionary, empty and twice, which nothing else does and which a pair's member of an earlier release steps over.
+const BESIDE_A_LOG: &[u8] = &[0; 4];
 
 /// What unpacking has come across beside the batch.
 #[derive(Clone, Copy, Debug)]
@@ -34,7 +37,13 @@ pub fn pack(batch: &Batch) -> Vec<u8> {
             pack_block(&block[..BLOCK_VALUES.min(batch.records - start)], &mut out);
         }
     }
-    pack_list(batch.columns.len(), &batch.weights, &mut out);
+    if batch.is_beside_a_log && batch.columns.is_empty() {
+        // With no field to tell them by, its series count for no rule.
+        pack_list(0, &vec![0; batch.records], &mut out);
+    } else {
+        pack_list(batch.columns.len(), &batch.weights, &mut out);
+        out.extend(if batch.is_beside_a_log { BESIDE_A_LOG } else { &[] });
+    }
     out.append(&mut dictionaries);
     out
 }
@@ -67,6 +76,7 @@ pub fn unpack_some(
     unpack_list(&mut bytes, fields.len(), records, &mut batch.weights)?;
     let mut ages = Vec::new();
     unpack_list(&mut bytes, fields.len() + 1, records, &mut ages)?;
+    batch.is_beside_a_log = bytes.starts_with(BESIDE_A_LOG);
     batch.dictionaries.resize_with(fields.len(), Dictionary::default);
     batch.dictionaries.iter_mut().for_each(Dictionary::clear);
     // Dictionaries come in the order of their fields.
@@ -297,6 +307,21 @@ mod tests {
             unpack(&pack(&batch), 2, &fields([FieldKind::String, NUMBER]), &mut read).unwrap();
             assert_eq!((&read.weights, read.dictionary(0)), (&batch.weights, batch.dictionary(0)));
         }
+    }
+
+    #[test]
+    fn series_beside_a_log_come_back_as_such() {
+        let (columns, dictionaries) = (vec![vec![0], vec![7]], vec![["a"].into_iter().collect(); 1]);
+        let (mut batch, mut read) =
+            (Batch { records: 1, columns, dictionaries, ..Batch::default() }, Batch::default());
+        for is_beside_a_log in [true, false] {
+            batch.is_beside_a_log = is_beside_a_log;
+            unpack(&pack(&batch), 1, &fields([FieldKind::String, NUMBER]), &mut read).unwrap();
+            assert_eq!((read.is_beside_a_log, read.dictionary(0)), (is_beside_a_log, batch.dictionary(0)));
+        }
+        unpack(&pack(&Batch { records: 2, is_beside_a_log: true, ..Batch::default() }), 2, &[], &mut read)
+            .unwrap();
+        assert_eq!(read.weights, [0, 0]);
     }
 
     #[test]

@@ -69,7 +69,7 @@ impl Translation {
 
     /// Fills `new`. A value that cannot be known is absent, and `lacks` is called with its field's index.
     pub fn apply(&self, old: &Batch, new: &mut Batch, mut lacks: impl FnMut(usize)) {
-        new.records = old.records;
+        (new.records, new.is_beside_a_log) = (old.records, old.is_beside_a_log);
         new.weights.clone_from(&old.weights);
         new.columns.resize_with(self.columns.len(), Vec::new);
         new.dictionaries.resize_with(self.columns.len(), Dictionary::default);

@@ -6,6 +6,7 @@
 
 mod customers;
 mod holes;
+mod kinds;
 mod listing;
 mod namesakes;
 mod notice;

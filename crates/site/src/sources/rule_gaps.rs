@@ -90,13 +90,19 @@ impl Sources {
 
     /// By id. A source that has no weights is left out.
     fn feeders(&self, rule: &Rule, tick: Tick) -> Vec<(u64, Feeder<'_>)> {
+        let is_for_the_log = !rule.can_tell_series() && self.has_a_log();
         let named = self.by_name.values().filter_map(|it| {
-            let rates = it.weights.as_ref()?.rates(rule);
-            Some((it.id, Feeder { rates, metrics: &it.metrics, standing: it.standing(tick) }))
+            let (rates, is_ignored) =
+                (it.weights.as_ref()?.rates(rule), is_for_the_log && !it.metrics.is_empty());
+            Some((it.id, Feeder { rates, metrics: &it.metrics, standing: it.standing(tick), is_ignored }))
         });
         let nameless = Some(&self.nameless.weights).filter(|it| it.has_records());
-        let nameless =
-            nameless.map(|it| Feeder { rates: it.rates(rule), metrics: &[], standing: Standing::Live });
+        let nameless = nameless.map(|it| Feeder {
+            rates: it.rates(rule),
+            metrics: &[],
+            standing: Standing::Live,
+            is_ignored: false,
+        });
         named.chain(nameless.map(|it| (NAMELESS, it))).collect()
     }
 

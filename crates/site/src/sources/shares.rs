@@ -30,6 +30,8 @@ pub(super) struct Feeder<'a> {
     pub rates: Rates,
     pub metrics: &'a [String],
     pub standing: Standing,
+    /// Whether it is a scraper, and the rule is only for the site's log.
+    pub is_ignored: bool,
 }
 
 /// The sources that are weighed among themselves.
@@ -66,7 +68,7 @@ pub(super) struct Scale<'a> {
 impl<'a> Scale<'a> {
     pub fn new(rules: &RuleSet, rule: &Rule, feeders: impl Iterator<Item = Feeder<'a>>) -> Self {
         let (mut of_all, mut by_kind) = (Totals::default(), BTreeMap::<_, Totals>::new());
-        for feeder in feeders {
+        for feeder in feeders.filter(|it| !it.is_ignored) {
             let place = feeder.standing as usize;
             let add = |totals: &mut Totals| totals[place] = totals[place] + feeder.rates;
             add(&mut of_all);
@@ -97,6 +99,9 @@ impl<'a> Scale<'a> {
 
     /// Its share among the sources up to a standing. If those have had no records, each has an equal part.
     pub fn share(&self, feeder: Feeder<'a>, among: Standing) -> f64 {
+        if feeder.is_ignored {
+            return 0.0;
+        }
         // A share of no records is NaN, which `max` passes over.
         let greater = |own: [f64; 2], total: [f64; 2]| (own[0] / total[0]).max(own[1] / total[1]);
         let (own, (of_all, of_kinds)) = (feeder.rates, self.totals(feeder, among));
@@ -112,6 +117,9 @@ impl<'a> Scale<'a> {
 
     /// Its share beside what the sources that stay usually bring, which an outage changes only slowly.
     pub fn share_of_those_that_stay(&self, feeder: Feeder<'a>) -> f64 {
+        if feeder.is_ignored {
+            return 0.0;
+        }
         let (own, (_, of_kinds)) = (feeder.rates, self.totals(feeder, Standing::Lagging));
         let of_kind = |total: Rates| match total.usual > 0.0 {
             true => own.all[0] / ((total.usual - own.usual).max(0.0) + own.all[0]),

@@ -165,8 +165,12 @@ impl Weights {
         self.covered_ticks > 0 || self.has_records()
     }
 
+    pub fn records(&self) -> f64 {
+        self.all.window.at(self.covered_ticks)
+    }
+
     pub fn has_records(&self) -> bool {
-        self.all.window.at(self.covered_ticks) > 0.0
+        self.records() > 0.0
     }
 
     pub fn records_per_tick(&self) -> f64 {

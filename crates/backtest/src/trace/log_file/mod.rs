@@ -251,7 +251,8 @@ fn select(batch: &Batch, records: &[usize]) -> Batch {
     let columns = batch.columns.iter().map(|column| records.iter().map(|&record| column[record]).collect());
     let dictionaries = vec![Default::default(); batch.dictionaries.len()];
     let weights = records.iter().filter_map(|&record| batch.weights.get(record).copied()).collect();
-    let mut selected = Batch { records: records.len(), columns: columns.collect(), dictionaries, weights };
+    let mut selected =
+        Batch { records: records.len(), columns: columns.collect(), dictionaries, weights, ..*batch };
     for ((column, texts), all) in
         selected.columns.iter_mut().zip(&mut selected.dictionaries).zip(&batch.dictionaries)
     {

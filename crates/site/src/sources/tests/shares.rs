@@ -153,3 +153,19 @@ fn a_source_whose_intervals_trail_lags_as_soon_as_any_other_once_it_is_silent() 
     rig.run(5, |_| {});
     assert!(!rig.is_safe());
 }
+
+#[test]
+fn a_dead_scraper_doubts_a_rule_that_names_no_metric_only_at_a_site_with_no_log() {
+    for has_a_log in [false, true] {
+        let mut rig = Rig::new(COUNT);
+        let log = |rig: &mut Rig| (0..u32::from(has_a_log)).for_each(|_| rig.send("log", 10));
+        rig.request("", Some(rig.lines(1)));
+        rig.run(70, |rig| {
+            log(rig);
+            let lines = Lines::new(&rig.rules, 1_000, [if has_a_log { 0 } else { 1_000 }]);
+            rig.request("source=exporter&metric=requests&every_ms=1000&from_age_ms=1000", Some(lines));
+        });
+        rig.run(10, log);
+        assert_eq!(rig.is_safe(), has_a_log);
+    }
+}
