@@ -21,6 +21,8 @@ const DECIMALS: usize = 6;
 /// For a limit or a bound under [`SMALL`]. A field with so many holds numbers only up to nine million.
 const FINE_DECIMALS: usize = 12;
 const SMALL: f64 = 1e-3;
+/// A limit or a bound from here on is compared with whole numbers, which go a million times as high.
+const LARGE: f64 = 1e6;
 
 /// A number that `scrape` gives beside a record's weight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,12 +78,21 @@ impl Number {
 }
 
 fn decimals_for(limit: f64) -> usize {
-    if limit != 0.0 && limit.abs() < SMALL { FINE_DECIMALS } else { DECIMALS }
+    match limit.abs() {
+        0.0 => DECIMALS,
+        ..SMALL => FINE_DECIMALS,
+        LARGE.. => 0,
+        _ => DECIMALS,
+    }
 }
 
 /// The least step of the field that is compared with `limit`.
 pub fn unit_for(limit: f64) -> f64 {
-    if decimals_for(limit) == DECIMALS { 1e-6 } else { 1e-12 }
+    match decimals_for(limit) {
+        0 => 1.0,
+        DECIMALS => 1e-6,
+        _ => 1e-12,
+    }
 }
 
 /// A bucket's bound as a site reads it from a record.
@@ -116,6 +127,9 @@ impl fmt::Display for Field {
         match self {
             Self::Label(label) => f.write_str(label),
             Self::Number { number, .. } if *self == number.field() => f.write_str(number.path()),
+            Self::Number { number, decimals: 0 } => {
+                write!(f, "__whole_{}__", number.path().trim_matches('_'))
+            }
             Self::Number { number, .. } => write!(f, "__fine_{}__", number.path().trim_matches('_')),
         }
     }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use safezone_rules::series::SeriesField;
 use toml::Value;
 
 use crate::Fleet;
@@ -11,8 +10,8 @@ use crate::fields::{Field, LINE, NAME, NO_LABEL, Number, is_one_of};
 use crate::formula::duration;
 use crate::threshold::Threshold;
 
-/// The most that a key may have. A series' labels together are longer than most keys.
-const SERIES_BYTES: i64 = 1024;
+/// The most that a key may have. Prometheus has no limit on a label.
+const KEY_BYTES: i64 = 1024;
 
 /// An alert that has been translated.
 pub struct Rule {
@@ -96,10 +95,7 @@ impl Rule {
             ("by", (!self.by.is_empty()).then(|| self.places(fleet).into())),
             (if *side == Side::Above { "above" } else { "below" }, Some((*limit).into())),
             ("window", Some(duration(*window).into())),
-            (
-                "max_key_bytes",
-                self.by.iter().any(|it| SeriesField::named(it).is_some()).then_some(SERIES_BYTES.into()),
-            ),
+            ("max_key_bytes", (!self.by.is_subset(site_labels)).then_some(KEY_BYTES.into())),
             ("min_records", min_records.map(|records| i64::try_from(records).unwrap_or(i64::MAX).into())),
         ];
         let waits = self.waits.iter().map(|(name, length)| (*name, Some(Value::from(&**length))));

@@ -53,10 +53,33 @@ struct Document {
 
 #[derive(Deserialize)]
 struct Group {
+    name: Option<String>,
+    limit: Option<u64>,
+    query_offset: Option<String>,
     #[serde(default, deserialize_with = "texts")]
     labels: BTreeMap<String, String>,
     #[serde(default, deserialize_with = "or_empty")]
     rules: Vec<Entry>,
+}
+
+impl Group {
+    /// What becomes of its settings that have no counterpart.
+    fn notes(&self) -> impl Iterator<Item = String> {
+        let limit = self.limit.filter(|limit| *limit > 0);
+        let limit = limit.map(|_| {
+            ("limit", "its alerts page for any number of series, where Prometheus would drop them all")
+        });
+        let is_zero = |text: &&String| humantime::parse_duration(text).is_ok_and(|it| it.is_zero());
+        let offset = self.query_offset.as_ref().filter(|it| !is_zero(it));
+        let offset = offset.map(|_| {
+            ("query_offset", "its alerts are judged on the newest input, and so page that much sooner")
+        });
+        let name = self.name.as_deref().unwrap_or_default();
+        limit
+            .into_iter()
+            .chain(offset)
+            .map(move |(setting, effect)| format!("left out the {setting} of the group {name}: {effect}"))
+    }
 }
 
 #[derive(Deserialize)]
@@ -96,13 +119,15 @@ pub struct Fleet {
 pub fn prometheus(yaml: &str, fleet: &Fleet) -> anyhow::Result<Import> {
     let documents: Vec<Document> = serde_saphyr::from_multiple(yaml)?;
     let groups = documents.into_iter().flat_map(|it| it.spec.map_or(it.groups, |spec| spec.groups));
-    let with_group_labels = |Group { labels, rules }| {
+    let groups = Vec::from_iter(groups);
+    let notes = groups.iter().flat_map(Group::notes).collect();
+    let with_group_labels = |Group { labels, rules, .. }| {
         rules
             .into_iter()
             .map(move |it| Entry { labels: labels.clone().into_iter().chain(it.labels).collect(), ..it })
     };
-    let entries = Vec::from_iter(groups.flat_map(with_group_labels));
-    let mut importer = Importer { fleet, recordings: BTreeMap::new(), rules: Vec::new(), notes: Vec::new() };
+    let entries = Vec::from_iter(groups.into_iter().flat_map(with_group_labels));
+    let mut importer = Importer { fleet, recordings: BTreeMap::new(), rules: Vec::new(), notes };
     for entry in &entries {
         entry.record.iter().for_each(|name| importer.recordings.entry(name).or_default().push(entry));
     }

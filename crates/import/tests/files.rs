@@ -274,3 +274,14 @@ fn templates_give_what_they_give_in_prometheus() {
         ]
     );
 }
+
+#[test]
+fn a_groups_limit_and_query_offset_are_listed_as_left_out() {
+    let notes = |settings: &str| {
+        import(&alerts(["rate(r[5m]) > 1"]).replace("  rules:", &format!("{settings}  rules:"))).notes
+    };
+    let listed = notes("  limit: 10\n  query_offset: 1m\n");
+    assert!(listed[0].starts_with("left out the limit of the group g: "), "{listed:?}");
+    assert!(listed[1].starts_with("left out the query_offset of the group g: "), "{listed:?}");
+    assert_eq!(notes("  limit: 0\n  query_offset: 0s\n  interval: 1m\n"), [""; 0]);
+}

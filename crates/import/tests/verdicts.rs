@@ -370,3 +370,19 @@ fn a_least_count_has_the_lines_of_its_log_that_lack_the_label_of_a_share() {
         );
     }
 }
+
+#[test]
+fn a_long_label_has_its_alert() {
+    let record = json!({ "__name__": "r", "path": "a".repeat(300) });
+    expect("sum by (path) (rate(r[1m])) > 5", &[(record, 30)], json!({ "status": "FIRING" }));
+}
+
+#[test]
+fn observations_in_the_trillions_count_for_a_quantile() {
+    let records = [(observed(1e9, 5e8), 10), (observed(1e14, 5e13), 10)];
+    expect(
+        "histogram_quantile(0.9, sum by (le) (rate(h_bucket[1m]))) > 2e9",
+        &records,
+        json!({ "status": "FIRING" }),
+    );
+}
