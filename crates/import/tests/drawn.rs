@@ -9,7 +9,7 @@ use std::process::Command;
 
 use rand::prelude::*;
 use safezone_backtest::cases::Cases;
-use safezone_connectors::scrape::{Counters, read};
+use safezone_connectors::scrape::{Counters, Cutting, read};
 use safezone_rules::RuleSet;
 use serde_json::{Value, json};
 
@@ -263,8 +263,9 @@ fn scraped(samples: &Samples, rules: &RuleSet) -> Vec<Value> {
         let page =
             read(&(types.to_owned() + "# TYPE e_seconds counter\n" + &String::from_iter(lines)), &wanted)
                 .unwrap();
-        let lines =
-            Vec::from_iter(counters.update(1000 * seconds, page).batches(0).flat_map(|(_, lines)| lines));
+        let lines = Vec::from_iter(
+            counters.update(1000 * seconds, page).batches(Cutting::new(0)).flat_map(|(_, lines)| lines),
+        );
         for record in serde_json::Deserializer::from_slice(&lines).into_iter::<Value>().map(Result::unwrap) {
             input.push(json!({ "at": format!("{seconds}s"), "record": record }));
         }

@@ -17,6 +17,9 @@ pub struct Reading {
     pub sum: Option<f64>,
     /// Each upper bound with the count up to it, in order. The last bound is infinite.
     pub buckets: Vec<(f64, f64)>,
+    /// When the exporter says that it was taken, by its own clock.
+    #[serde(skip)]
+    pub stamp_ms: Option<f64>,
 }
 
 /// What matters of one page.
@@ -66,12 +69,33 @@ pub fn selector(text: &str) -> Result<VectorSelector, String> {
 /// Whether a page has some series that `up` selects, and each is above 0.
 pub fn is_up(text: &str, up: &VectorSelector) -> bool {
     let is_selected = |labels: &Labels| {
-        up.matchers.matchers.iter().all(|it| it.is_match(labels.get(&it.name).map_or("", String::as_str)))
+        let renamed = sample::renamed(labels);
+        let value = |name: &String| labels.get(name).or(renamed.get(name)).map_or("", String::as_str);
+        up.matchers.matchers.iter().all(|it| it.is_match(value(&it.name)))
     };
-    let named = lines(text).filter(|(name, _)| up.name.as_ref().map_or(name != "#", |it| it == name));
+    let is_named =
+        |name: &str| up.name.as_ref().map_or(name != "#", |it| it == name || *it == with_underscores(name));
+    let named = lines(text).filter(|(name, _)| is_named(name));
     let selected =
-        named.filter_map(|(_, line)| sample::parse(line)).filter(|(labels, _)| is_selected(labels));
-    selected.map(|(_, value)| value > 0.0).reduce(|one, other| one && other) == Some(true)
+        named.filter_map(|(_, line)| sample::parse(line)).filter(|(labels, ..)| is_selected(labels));
+    selected.map(|(_, value, _)| value > 0.0).reduce(|one, other| one && other) == Some(true)
+}
+
+/// For a scraper with no `--up`: a gauge by which the exporter says that it is down, and so hides a metric.
+///
+/// `nginx_up` speaks for the metrics that begin with `nginx_`. Any other, such as `replica_up`, may be about something else, so
+/// it is believed only if the page has none of the wanted series, and no such gauge says otherwise.
+pub fn failure(text: &str, page: &Page) -> Option<String> {
+    let hidden = Vec::from_iter(page.metrics.iter().filter(|(_, series)| series.is_empty()).map(|it| it.0));
+    let mut gauges = BTreeMap::<String, bool>::new();
+    for (name, line) in lines(text).take_while(|_| !hidden.is_empty()) {
+        if name == "up" || name.ends_with("_up") {
+            *gauges.entry(name).or_default() |= sample::parse(line).is_none_or(|it| it.1 != 0.0);
+        }
+    }
+    let own = hidden.iter().filter_map(|metric| Some(format!("{}_up", metric.split_once('_')?.0)));
+    let is_blank = hidden.len() == page.metrics.len() && gauges.values().all(|is_up| !is_up);
+    own.chain(gauges.keys().filter(|_| is_blank).cloned()).find(|name| gauges.get(name) == Some(&false))
 }
 
 /// Reads a page, which must have or declare one of the metrics. Of a series that it repeats the first line counts, as in
@@ -114,7 +138,7 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
         else {
             continue;
         };
-        let Some((mut labels, value)) = sample::parse(line) else {
+        let Some((mut labels, value, stamp_ms)) = sample::parse(line) else {
             flaw.get_or_insert_with(|| format!("a line of {name} is not in Prometheus's text format"));
             continue;
         };
@@ -138,6 +162,7 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
             labels.entry(NAME.into()).and_modify(|name| *name = with_underscores(name));
         }
         let parts = page.entry(metric).or_default().entry(labels).or_default();
+        parts.stamp_ms = parts.stamp_ms.or(stamp_ms);
         match (bound, part) {
             (Some(bound), _) => parts.buckets.push((bound, usable(value))),
             (_, "_count") => _ = parts.count.get_or_insert(usable(value)),
@@ -170,23 +195,30 @@ struct Parts {
     count: Option<f64>,
     sum: Option<f64>,
     buckets: Vec<(f64, f64)>,
+    stamp_ms: Option<f64>,
 }
 
 impl Parts {
     fn readings(self, labels: Labels) -> impl Iterator<Item = (Labels, Reading)> {
-        let Self { plain, count, sum, mut buckets } = self;
+        let Self { plain, count, sum, mut buckets, stamp_ms } = self;
         buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
         buckets.dedup_by_key(|(bound, _)| *bound);
         if let Some((count, _)) = count.zip(buckets.last().filter(|(bound, _)| bound.is_finite())) {
             buckets.push((f64::INFINITY, count));
         }
-        let counter = |count| Reading { count, ..Reading::default() };
+        // `_count` and the last bucket count the same. If only one of them falls, the histogram has not been reset.
+        if let Some((count, (_, last))) =
+            count.zip(buckets.last_mut()).filter(|(count, last)| *count > last.1)
+        {
+            *last = count;
+        }
+        let counter = |count| Reading { count, stamp_ms, ..Reading::default() };
         let observed = match (buckets.last(), count, sum) {
             (Some(&(_, count)), ..) => {
                 let count = if buckets.iter().any(|(_, count)| count.is_nan()) { f64::NAN } else { count };
-                Some(("_bucket", Reading { count, sum, buckets }))
+                Some(("_bucket", Reading { count, sum, buckets, stamp_ms }))
             }
-            (None, Some(count), _) => Some(("_count", Reading { count, sum, buckets })),
+            (None, Some(count), _) => Some(("_count", Reading { count, sum, buckets, stamp_ms })),
             (None, None, sum) => sum.map(|sum| ("_sum", counter(usable(sum)))),
         };
         plain.map(|count| ("", counter(count))).into_iter().chain(observed).map(move |(part, reading)| {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::backlog::{Backlog, Increase};
 use super::exposition::{Page, Reading};
-use super::sample::{Labels, NAME};
+use super::sample::{self, Labels, NAME};
 
 /// A series that has gone is remembered for this long. If it came back as new, all of its past would count again.
 const MEMORY_MS: u64 = 6 * 3_600_000;
@@ -26,6 +26,7 @@ const MEAN_DECIMALS: u8 = 6;
 struct Fields<'a> {
     #[serde(flatten)]
     labels: Option<&'a Labels>,
+    /// Its labels under their other names, and the fields that hold all of them.
     #[serde(flatten)]
     series: Option<&'a Labels>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -71,6 +72,25 @@ pub struct Counters {
 }
 
 impl Counters {
+    /// When the last page was read.
+    pub fn read_ms(&self) -> Option<u64> {
+        self.read_ms
+    }
+
+    /// Whether a series of the last page has gone from this one, or counts less there. What it had gained by then is not known.
+    pub fn has_lost(&self, page: &Page) -> bool {
+        let has_lost = |(metric, readings): (&String, &HashMap<Labels, Reading>)| {
+            let known = self.metrics.get(metric).into_iter().flatten();
+            known.filter(|(_, series)| Some(series.read_ms) == self.read_ms).any(|(labels, series)| {
+                let then = &series.reading;
+                readings.get(labels).is_none_or(|now| {
+                    now.count < then.count || now.sum < then.sum || now.buckets.len() < then.buckets.len()
+                })
+            })
+        };
+        page.metrics.iter().any(has_lost)
+    }
+
     /// What has been counted since the last page. A metric's first page counts nothing. After that, a series that has
     /// appeared or was reset counts from 0.
     pub fn update(&mut self, now_ms: u64, page: Page) -> Backlog {
@@ -84,8 +104,10 @@ impl Counters {
             let is_first = !earlier.contains_key(&metric);
             let mut known = earlier.remove(&metric).unwrap_or_default();
             for (labels, reading) in readings {
-                let whole =
-                    Labels::from_iter(series_fields.iter().map(|it| (it.name.clone(), it.value(&labels))));
+                let renamed = sample::renamed(&labels);
+                let aliases = sample::aliases(&labels).map(|(name, alias)| (alias, labels[name].clone()));
+                let whole = series_fields.iter().map(|it| (it.name.clone(), it.value(&*renamed)));
+                let whole = Labels::from_iter(aliases.chain(whole));
                 let fields = Fields {
                     labels: Some(&labels),
                     series: Some(&whole),
@@ -102,9 +124,10 @@ impl Counters {
                 if reading.count.is_nan() {
                     backlog.increases.push(Fields { nan: Some(1), ..fields }.increase(now_ms, 0, 0.0));
                 } else {
-                    if !series.reading.count.is_nan() && !reading.follows(&series.reading) {
-                        (series, backlog.has_reset) = (from_zero(0.0), true);
+                    if reading.count < series.reading.count {
+                        series = from_zero(0.0);
                     }
+                    series.forget_what_fell(&reading);
                     series.update(now_ms, reading, &fields, names_now, &mut backlog.increases);
                 }
                 known.insert(labels, series);
@@ -124,6 +147,22 @@ impl Fields<'_> {
 }
 
 impl Series {
+    /// A fall of its sum or of a bucket resets that alone. So does a bucket's leap, by more than a page can be torn: it is
+    /// back from a fall. Such a bucket is then as one that has just appeared, and the count is as it was.
+    fn forget_what_fell(&mut self, reading: &Reading) {
+        let (earlier, leap) = (&self.reading, 2.0 * (reading.count - self.reading.count) + 1.0);
+        self.sent.retain(|&(bound, _)| match (earlier.up_to(bound), reading.up_to(bound)) {
+            (Some(then), Some(now)) if bound.is_finite() => (0.0..=leap).contains(&(now - then)),
+            _ => true,
+        });
+        let can_be_negative = reading.buckets.first().is_some_and(|(bound, _)| *bound <= 0.0);
+        if reading.sum.zip(earlier.sum).is_some_and(|(now, then)| (0.0..then).contains(&now))
+            && !can_be_negative
+        {
+            self.sum = 0.0;
+        }
+    }
+
     /// Nothing counts if it has had no number. To be named, it gives a record of its lowest bucket, which passes a test of
     /// any of its bounds, even if that has not risen.
     fn update(
@@ -179,13 +218,8 @@ fn rest_of(mean: f64) -> Option<f64> {
 }
 
 impl Reading {
-    /// Whether it can have counted on from an earlier one, with no reset between.
-    fn follows(&self, earlier: &Self) -> bool {
-        let then = |bound: f64| {
-            earlier.buckets.binary_search_by(|it| it.0.total_cmp(&bound)).map(|at| earlier.buckets[at].1)
-        };
-        self.count >= earlier.count
-            && self.buckets.iter().all(|&(bound, count)| count >= then(bound).unwrap_or(0.0))
+    fn up_to(&self, bound: f64) -> Option<f64> {
+        Some(self.buckets[self.buckets.binary_search_by(|it| it.0.total_cmp(&bound)).ok()?].1)
     }
 
     fn bounds(&self) -> impl Iterator<Item = f64> {

@@ -4,8 +4,10 @@
 //! restart sends the same batches under the same numbers, and goes on from there. Without, a restart leaves a hole.
 
 mod backlog;
+mod endings;
 mod exposition;
 mod increases;
+mod renewals;
 mod sample;
 mod target;
 #[cfg(test)]
@@ -23,9 +25,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::backlog::Backlog;
+pub use self::backlog::{Backlog, Cutting};
+use self::endings::Endings;
 pub use self::exposition::{Page, read};
 pub use self::increases::Counters;
+use self::renewals::{Covers, Renewals};
 use self::sample::Labels;
 use self::target::Exporter;
 use crate::clock::{BATCH_MS, Clock, Pace};
@@ -34,6 +38,8 @@ use crate::shipper::{FAREWELL, Health, Notice, Shipper, SourceArgs, host_name};
 
 /// What a state begins with.
 const FORMAT: &[u8] = b"safezone scrape 1\n";
+/// A page that takes this much longer than the one before may have been made at any moment of that time, and is asked for again.
+const HELD_UP_MS: u64 = 1_500;
 
 /// The flags of `safezone scrape`.
 #[derive(Clone, Debug, clap::Args)]
@@ -53,7 +59,8 @@ pub struct ScrapeArgs {
     /// Let a series keep its own value of `instance` or a --label. By default that is renamed to exported_NAME, as in Prometheus
     #[arg(long)]
     pub honor_labels: bool,
-    /// The series by which the exporter says that it is well, such as nginx_up. A page on which it is absent or 0 is not read
+    /// The series by which the exporter says that it is well, such as nginx_up. A page on which it is absent or 0 is not read.
+    /// By default, a page is not read if it lacks a metric while a gauge such as nginx_up is 0
     #[arg(long, value_name = "SELECTOR", value_parser = exposition::selector)]
     pub up: Vec<VectorSelector>,
     /// A file in which to keep the last reading, so that a restart loses nothing
@@ -105,23 +112,23 @@ struct State {
     /// Stands for the page and for the labels that its series get. Another page's counters say nothing of this one's.
     target: u64,
     counters: Counters,
-    /// Whether the exporter ends its last line, as the format requires, once it has sent a page.
-    ends_lines: Option<bool>,
+    endings: Endings,
     /// The last reading's, whose batches have the numbers after `number` in `stream`.
     backlog: Option<Backlog>,
     stream: u64,
     number: u32,
     /// The id of the process that saved it.
     process: Option<u64>,
-    /// How the backlog is cut into batches. It is 0 in a state that ends before this.
-    least_batch_ms: u64,
+    /// A state may end before this. The rest is then read from zeros.
+    cutting: Cutting,
+    renewals: Renewals,
 }
 
 impl State {
     fn load(path: &Path) -> anyhow::Result<(Option<Self>, File)> {
         let lock = files::lock(&path.with_added_extension("lock"))?;
         let decode =
-            |bytes: Vec<u8>| postcard::from_bytes(&[bytes.strip_prefix(FORMAT)?, &[0]].concat()).ok();
+            |bytes: Vec<u8>| postcard::from_bytes(&[bytes.strip_prefix(FORMAT)?, &[0; 3]].concat()).ok();
         let state = files::read_if_present(path)?.map(decode);
         let state =
             state.map(|it| it.context("it is damaged, or is not `scrape`'s; remove it to start afresh"));
@@ -138,8 +145,8 @@ struct Scraper<'a> {
     target_labels: Labels,
     /// `--every`, or the interval that the site asks for if that is shorter.
     interval_ms: u64,
-    /// When it last asked for the page.
-    asked_ms: u64,
+    /// How long the last page took to come.
+    took_ms: u64,
     flaws: Flaws,
     pace: Pace,
     /// What was wrong at the last scrape, which is not logged again.
@@ -170,7 +177,7 @@ impl<'a> Scraper<'a> {
         shipper.replaces = Some(format!("{} {host}:{port} {digest:x}", host_name()));
         shipper.metrics = metrics.iter().map(|metric| exposition::family(metric).into()).collect();
         shipper.every_ms = args.every;
-        let (exporter, asked_ms) = (Exporter::new(args)?, state.backlog.as_ref().map_or(0, |it| it.to_ms));
+        let exporter = Exporter::new(args)?;
         let (interval_ms, flaws, complaint) = (args.every, Flaws::default(), None);
         Ok(Self {
             args,
@@ -180,7 +187,7 @@ impl<'a> Scraper<'a> {
             _lock,
             target_labels,
             interval_ms,
-            asked_ms,
+            took_ms: 0,
             flaws,
             pace: Pace::default(),
             complaint,
@@ -189,11 +196,9 @@ impl<'a> Scraper<'a> {
 
     /// Sends the saved backlog. The counters of an old copy of the state are not compared with, so its absence is a hole.
     async fn resume(&mut self) -> anyhow::Result<()> {
-        let State { backlog, number, process, counters, least_batch_ms, .. } = &mut self.state;
-        let last_batch = backlog
-            .iter()
-            .flat_map(|it| it.batches(*least_batch_ms))
-            .fold(*number, |it, _| it.wrapping_add(1));
+        let State { backlog, number, process, counters, cutting, .. } = &mut self.state;
+        let last_batch =
+            backlog.iter().flat_map(|it| it.batches(*cutting)).fold(*number, |it, _| it.wrapping_add(1));
         if let Some(outrun) = self.shipper.resume(*process, last_batch).await {
             (*backlog, *number, *counters) = (None, outrun.last_batch, Counters::default());
         }
@@ -205,26 +210,37 @@ impl<'a> Scraper<'a> {
 
     async fn step(&mut self) -> anyhow::Result<()> {
         let began_ms = self.shipper.clock.now_ms();
-        let unasked_ms = began_ms.saturating_sub(std::mem::replace(&mut self.asked_ms, began_ms));
-        let was_away = unasked_ms > self.shipper.every_ms + BATCH_MS;
         let page = self.fetch().await;
         let now_ms = self.shipper.clock.now_ms();
-        self.complain(
-            page.as_ref().map_or_else(|error| Some(format!("{error:#}")), |page| page.flaw.clone()),
-        );
-        let Ok(mut page) = page else {
-            self.shipper.say(Notice::at(now_ms, Health::Down)).await;
-            return Ok(());
+        let mut page = match page {
+            Ok(page) => page,
+            Err(error) => {
+                self.complain(Some(format!("{error:#}")));
+                self.shipper.say(Notice::at(now_ms, Health::Down)).await;
+                return Ok(());
+            }
         };
-        self.shipper.every_ms = self.interval_ms.max(now_ms - began_ms);
-        let with_target =
-            |(labels, reading)| (target::label(labels, &self.target_labels, self.args.honor_labels), reading);
-        page.metrics.values_mut().for_each(|it| *it = it.drain().map(with_target).collect());
-        let mut backlog = self.state.counters.update(now_ms, page);
+        let usual_ms = std::mem::replace(&mut self.took_ms, now_ms - began_ms);
+        if self.took_ms > usual_ms + HELD_UP_MS {
+            return Ok(());
+        }
+        let State { counters, renewals, .. } = &mut self.state;
+        let read_ms = counters.read_ms().unwrap_or(now_ms);
+        let was_away = began_ms.saturating_sub(read_ms) > self.shipper.every_ms + BATCH_MS;
+        self.shipper.every_ms = self.interval_ms.max(self.took_ms);
+        let (covers, flaw) = (renewals.let_out(&mut page, read_ms, now_ms), page.flaw.take());
+        if covers == Covers::Nothing && counters.read_ms().is_some() {
+            self.complain(flaw.or(was_away.then(|| "the page's timestamps stand still".into())));
+            self.shipper.say(Notice::at(read_ms, Health::Up)).await;
+            return Ok(());
+        }
         // A reset that is seen at once loses no more than it does in Prometheus, and is no hole.
-        backlog.has_reset &= was_away;
+        let is_partial = covers == Covers::FromNow || was_away && counters.has_lost(&page);
+        let backlog = Backlog { is_partial, ..counters.update(now_ms, page) };
+        self.complain(flaw);
         (self.state.backlog, self.state.clock) = (Some(backlog), self.shipper.clock.renewed());
-        (self.state.process, self.state.least_batch_ms) = (Some(self.shipper.id), self.pace.least_batch_ms());
+        (self.state.process, self.state.cutting) =
+            (Some(self.shipper.id), Cutting::new(self.pace.least_batch_ms()));
         if let Some(path) = &self.args.state {
             let bytes = postcard::to_extend(&self.state, FORMAT.to_vec())?;
             files::replace(path, &bytes)
@@ -233,27 +249,32 @@ impl<'a> Scraper<'a> {
         self.send(false).await
     }
 
+    /// A page that is whole, from an exporter that is well. Its series have the target's labels.
     async fn fetch(&mut self) -> anyhow::Result<Page> {
-        let (text, State { ends_lines, counters, .. }) = (self.exporter.fetch().await?, &mut self.state);
-        // A number that is cut short would pass for a reset, and the next page would count the whole past.
-        match (*ends_lines, text.trim_end_matches([' ', '\t']).ends_with('\n')) {
-            _ if text.is_empty() => {}
-            (Some(true), false) => bail!("the page is cut short"),
-            (Some(false), true) => (*ends_lines, *counters) = (Some(true), Counters::default()),
-            (_, is_ended) => *ends_lines = Some(is_ended),
-        }
-        if let Some(up) = self.args.up.iter().find(|up| !exposition::is_up(&text, up)) {
+        let text = self.exporter.fetch().await?;
+        let ScrapeArgs { up, metrics, honor_labels, .. } = self.args;
+        if let Some(up) = up.iter().find(|up| !exposition::is_up(&text, up)) {
             bail!("the exporter is down, since {up} is absent or 0");
         }
-        exposition::read(&text, &self.args.metrics)
+        let mut page = exposition::read(&text, metrics)?;
+        if let Some(gauge) = up.is_empty().then(|| exposition::failure(&text, &page)).flatten() {
+            bail!(
+                "the exporter is down, since {gauge} is 0 and a metric has no series; if another series tells that, name it with --up"
+            );
+        }
+        let with_target =
+            |(labels, reading)| (target::label(labels, &self.target_labels, *honor_labels), reading);
+        page.metrics.values_mut().for_each(|it| *it = it.drain().map(with_target).collect());
+        self.state.endings.check(&text, &page, &mut self.state.counters)?;
+        Ok(page)
     }
 
     /// Sends the backlog, which is a saved one if `is_resumed`.
     async fn send(&mut self, is_resumed: bool) -> anyhow::Result<()> {
         let Some(backlog) = self.state.backlog.take() else { return Ok(()) };
         let stream = self.state.stream;
-        let mut from_ms = if backlog.has_reset { backlog.to_ms } else { backlog.from_ms };
-        for (to_ms, lines) in backlog.batches(self.state.least_batch_ms) {
+        let mut from_ms = if backlog.is_partial { backlog.to_ms } else { backlog.from_ms };
+        for (to_ms, lines) in backlog.batches(self.state.cutting) {
             self.state.number = self.state.number.wrapping_add(1);
             let chosen_earlier_ms = is_resumed.then_some(backlog.to_ms);
             let batch = Batch { stream, number: self.state.number, lines: lines.into(), chosen_earlier_ms };

@@ -1,5 +1,6 @@
 //! One line of Prometheus's text format or of OpenMetrics. Whatever either allows is read.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 /// A series' labels, with its metric's name as `__name__`.
@@ -8,10 +9,12 @@ pub type Labels = BTreeMap<String, String>;
 /// The label that holds a metric's name, as in Prometheus.
 pub const NAME: &str = "__name__";
 const BLANKS: [char; 3] = [' ', '\t', '\r'];
+/// OpenMetrics gives seconds and the text format milliseconds, of which this many had passed by 1973.
+const MAX_SECONDS: f64 = 1e11;
 
-/// The series and the value at the start of `text`. A timestamp and an exemplar are passed over, and a value that is no
-/// number is NaN. A label's value may hold a raw newline, so `text` goes on to the page's end.
-pub fn parse(text: &str) -> Option<(Labels, f64)> {
+/// The series, the value and any timestamp in milliseconds at the start of `text`. An exemplar is passed over, and a value that
+/// is no number is NaN. A label's value may hold a raw newline, so `text` goes on to the page's end.
+pub fn parse(text: &str) -> Option<(Labels, f64, Option<f64>)> {
     let (name, mut rest) = word(text)?;
     let mut labels = Labels::from([(NAME.into(), name)]);
     if let Some(mut inside) = rest.strip_prefix('{') {
@@ -32,7 +35,10 @@ pub fn parse(text: &str) -> Option<(Labels, f64)> {
         };
     }
     labels.retain(|label, value| !value.is_empty() || label == NAME);
-    Some((labels, word(rest)?.0.parse().unwrap_or(f64::NAN)))
+    let (value, rest) = word(rest)?;
+    let stamp = word(rest).and_then(|it| it.0.parse::<f64>().ok()).filter(|it| it.is_finite());
+    let stamp_ms = stamp.map(|it| if it < MAX_SECONDS { it * 1e3 } else { it });
+    Some((labels, value.parse().unwrap_or(f64::NAN), stamp_ms))
 }
 
 /// A bare or quoted word, and what follows it, both without blanks around them. As in Prometheus, a backslash that
@@ -60,4 +66,23 @@ pub fn word(text: &str) -> Option<(String, &str)> {
 /// A name as an exporter gives it to a Prometheus that takes no UTF-8.
 pub fn with_underscores(name: &str) -> String {
     name.replace(|it: char| !it.is_ascii_alphanumeric() && it != ':', "_")
+}
+
+/// Those of some labels that such a Prometheus knows by another name, each with that name unless it is taken.
+pub fn aliases(labels: &Labels) -> impl Iterator<Item = (&String, String)> {
+    let is_plain =
+        |(at, it): (usize, char)| it.is_ascii_alphabetic() || it == '_' || at > 0 && it.is_ascii_digit();
+    let odd = labels.keys().filter(move |name| !name.char_indices().all(is_plain));
+    odd.map(move |name| (name, name.char_indices().map(|it| if is_plain(it) { it.1 } else { '_' }).collect()))
+        .filter(|(_, alias)| !labels.contains_key(alias))
+}
+
+/// Some labels under the names that such a Prometheus knows.
+pub fn renamed(labels: &Labels) -> Cow<'_, Labels> {
+    let mut renamed = Cow::Borrowed(labels);
+    for (name, alias) in aliases(labels) {
+        renamed.to_mut().remove(name);
+        renamed.to_mut().insert(alias, labels[name].clone());
+    }
+    renamed
 }

@@ -46,6 +46,7 @@ mod rule_changes;
 mod rule_files;
 mod rule_language;
 mod scrape;
+mod scrape_faults;
 mod security;
 mod shadow;
 mod shippers;

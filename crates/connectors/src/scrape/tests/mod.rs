@@ -1,6 +1,6 @@
 use serde_json::{Value, json};
 
-use super::backlog::{Backlog, Increase};
+use super::backlog::{Backlog, Cutting, Increase};
 use super::exposition::{is_up, read, selector};
 use super::increases::Counters;
 use super::sample::Labels;
@@ -8,6 +8,7 @@ use super::target;
 
 mod pages;
 mod running;
+mod spreading;
 
 /// Reads a page a second. Gives whether each could be read, and its records, which have their `age` in seconds.
 fn play(wanted: &str, pages: &[&str]) -> Vec<(bool, Vec<Value>)> {
@@ -23,7 +24,7 @@ fn play(wanted: &str, pages: &[&str]) -> Vec<(bool, Vec<Value>)> {
                 increases: vec![Increase { since_ms: now_ms, ..increase }],
                 ..Backlog::new(now_ms, now_ms)
             };
-            for mut record in whole.batches(0).flat_map(|(_, lines)| parse(&lines)) {
+            for mut record in whole.batches(Cutting::new(0)).flat_map(|(_, lines)| parse(&lines)) {
                 record["age"] = json!(age);
                 records.push(record);
             }
@@ -113,9 +114,28 @@ fn a_histogram_gives_each_bucket_its_own_observations_spread_evenly() {
 }
 
 #[test]
-fn a_histogram_is_reset_as_a_whole_and_a_torn_one_counts_nothing_twice() {
-    let pages = [[3, 5, 5], [4, 5, 5], [4, 6, 6], [0, 9, 9]].map(|counts| histogram(counts, 1.0));
-    assert_eq!(weights("h", &pages.each_ref().map(String::as_str)), [1, 0, 9]);
+fn a_histogram_is_reset_with_its_count_and_a_torn_one_counts_nothing_twice() {
+    let pages = [[3, 5, 5], [4, 5, 5], [4, 6, 6], [0, 5, 5]].map(|counts| histogram(counts, 1.0));
+    assert_eq!(weights("h", &pages.each_ref().map(String::as_str)), [1, 0, 5]);
+}
+
+#[test]
+fn a_bucket_that_falls_and_comes_back_changes_no_count() {
+    for (low, later) in [(499_999, 500_010), (0, 500_010), (0, 5)] {
+        let pages = [(500_000, 0), (low, 10), (later, 20), (later + 5, 30)]
+            .map(|(fast, more)| histogram([fast, 900_000 + more, 1_000_000 + more], 1.0));
+        let records = scrape("h", &pages.each_ref().map(String::as_str));
+        assert_eq!(Vec::from_iter(records.iter().map(|it| weight(it.iter()))), [10; 3], "{low} {later}");
+        assert_eq!(weight(records[2].iter().filter(|it| it["le"] == 1.0)), 5, "{low} {later}");
+    }
+}
+
+#[test]
+fn a_last_bucket_or_a_sum_that_falls_alone_resets_nothing_else() {
+    let page = |last, sum, count| format!("h_bucket{{le=\"+Inf\"}} {last}\nh_sum {sum}\nh_count {count}");
+    assert_eq!(weights("h", &[&page(900, 1, 900), &page(899, 1, 903), &page(905, 1, 905)]), [3, 2]);
+    let records = scrape("h", &[&page(900, 7000, 900), &page(904, 2, 904)]).remove(0);
+    assert_eq!((weight(records.iter()), &records[0]["__mean__"]), (4, &json!(0.5)));
 }
 
 #[test]
@@ -260,7 +280,10 @@ fn increases_are_spread_evenly_in_batches_of_up_to_two_seconds_and_add_up_exactl
     let mut counters = Counters::default();
     counters.update(1_000, page(0.0));
     let batches = Vec::from_iter(
-        counters.update(61_000, page(60.0)).batches(0).map(|(end_ms, lines)| (end_ms, parse(&lines))),
+        counters
+            .update(61_000, page(60.0))
+            .batches(Cutting::new(0))
+            .map(|(end_ms, lines)| (end_ms, parse(&lines))),
     );
     let starts = [1_000].into_iter().chain(batches.iter().map(|(end_ms, _)| *end_ms));
     let seconds =
@@ -276,7 +299,11 @@ fn increases_are_spread_evenly_in_batches_of_up_to_two_seconds_and_add_up_exactl
         assert!(is_even, "{name}: {parts:?}");
         assert!((parts.iter().sum::<f64>() - 60.0 * rate).abs() < 1e-9, "{name}");
     }
-    assert_eq!(counters.update(62_100, page(61.0)).batches(0).count(), 1, "an ordinary reading");
+    assert_eq!(
+        counters.update(62_100, page(61.0)).batches(Cutting::new(0)).count(),
+        1,
+        "an ordinary reading"
+    );
 }
 
 #[test]
@@ -284,7 +311,8 @@ fn a_month_away_takes_a_few_thousand_batches() {
     let (mut counters, wanted) = (Counters::default(), ["r".to_owned()]);
     counters.update(1_000, read("r 0", &wanted).unwrap());
     let backlog = counters.update(2_592_001_000, read("r 259200000", &wanted).unwrap());
-    let weights = Vec::from_iter(backlog.batches(0).map(|(_, lines)| weight(parse(&lines).iter())));
+    let weights =
+        Vec::from_iter(backlog.batches(Cutting::new(0)).map(|(_, lines)| weight(parse(&lines).iter())));
     assert_eq!(
         (weights.len() / 1000, weights.iter().sum::<u64>(), weights.last()),
         (2, 259_200_000, Some(&50))
@@ -361,7 +389,23 @@ fn a_backlog_for_a_slow_site_has_fewer_batches_and_the_same_weight() {
     let increase =
         super::backlog::Increase { since_ms: 1_000, weight: 600, fraction: 0.0, fields: r#"{"a":1}"#.into() };
     let backlog = super::Backlog { increases: vec![increase], ..super::Backlog::new(1_000, 7_000) };
-    let weights =
-        |least_ms| Vec::from_iter(backlog.batches(least_ms).map(|(_, it)| weight(parse(&it).iter())));
+    let weights = |least_ms| {
+        Vec::from_iter(backlog.batches(Cutting::new(least_ms)).map(|(_, it)| weight(parse(&it).iter())))
+    };
     assert_eq!((weights(0), weights(3_000)), (vec![50; 12], vec![300; 2]));
+}
+
+#[test]
+fn a_gauge_that_says_why_a_metric_is_hidden_is_believed_unasked() {
+    let failure = |wanted: &[&str], text: &str| {
+        let page = read(text, &Vec::from_iter(wanted.iter().map(|it| it.to_string()))).unwrap();
+        super::exposition::failure(text, &page)
+    };
+    let both = ["nginx_requests_total", "go_runs_total"];
+    assert_eq!(failure(&both, "nginx_up 0\nother_up 1\ngo_runs_total 1").unwrap(), "nginx_up");
+    assert_eq!(failure(&["e"], "app_up 0\n# TYPE e counter").unwrap(), "app_up");
+    for well in ["nginx_up 1\ngo_runs_total 1", "nginx_backend_up 0\nnginx_requests_total 1"] {
+        assert_eq!(failure(&both, well), None, "{well}");
+    }
+    assert_eq!(failure(&["e"], "app_up 1\nreplica_up 0\n# TYPE e counter"), None);
 }

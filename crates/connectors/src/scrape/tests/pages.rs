@@ -95,12 +95,20 @@ fn a_name_in_quotes_is_found_as_it_is_or_with_underscores() {
     let records = |metric| scrape(metric, &[&page(1), &page(4)]).remove(0);
     assert_eq!(
         records("web.hits_total"),
-        [json!({"__name__": "web.hits_total", "http.method": "GET", "__weight__": 3})]
+        [json!({"__name__": "web.hits_total", "http.method": "GET", "http_method": "GET", "__weight__": 3})]
     );
     assert_eq!(
         records("web_hits_total"),
         [json!({"__name__": "web_hits_total", "http_method": "GET", "__weight__": 3})]
     );
+}
+
+#[test]
+fn a_label_with_a_dot_is_also_found_with_underscores_whatever_its_metric_is_called() {
+    let page = |n| format!("r{{\"http.status\"=\"500\",\"a.b\"=\"x\",a_b=\"y\"}} {n}\n");
+    let record = json!({"__name__": "r", "http.status": "500", "http_status": "500", "a.b": "x", "a_b": "y", "__weight__": 3});
+    assert_eq!(scrape("r", &[&page(1), &page(4)]), [[record]]);
+    assert!(super::is_up(&page(1), &super::selector("r{http_status='500'}").unwrap()));
 }
 
 #[test]

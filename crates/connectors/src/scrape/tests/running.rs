@@ -184,17 +184,69 @@ async fn the_state_of_another_target_is_not_compared_with_and_a_damaged_one_is_r
     assert!(format!("{error:#}").contains("remove it to start afresh"), "{error:#}");
 }
 
-#[tokio::test]
-async fn a_reset_while_it_was_away_is_a_hole_and_one_that_it_sees_at_once_is_not() {
-    let (rig, url) = rig(&["r 100\n", "r 5\n", "r 2\n"]).await;
+/// Makes its clock jump, as a pause does.
+fn pass_time(scraper: &mut Scraper, ms: u64) {
+    let mut clock = json!(scraper.shipper.clock);
+    clock["own_ms"] = json!(clock["own_ms"].as_u64().unwrap() + ms);
+    scraper.shipper.clock = serde_json::from_value(clock).unwrap();
+}
+
+/// Asks for each page after so many milliseconds.
+async fn read_after(pages: &[(u64, &'static str)]) -> (u64, usize) {
+    let (rig, url) = rig(&Vec::from_iter(pages.iter().map(|it| it.1))).await;
     let args = args(&url, &[]);
     let mut scraper = Scraper::new(&args).unwrap();
-    for (asked_ms, expected) in [(u64::MAX, (0, 0)), (u64::MAX, (5, 0)), (0, (7, 1))] {
-        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
-        scraper.asked_ms = asked_ms;
+    for (ms, _) in pages {
+        pass_time(&mut scraper, *ms);
         scraper.step().await.unwrap();
-        assert_eq!(outcome(&rig), expected);
     }
+    outcome(&rig)
+}
+
+#[tokio::test]
+async fn a_reset_after_a_time_with_no_reading_is_a_hole_and_one_that_it_sees_at_once_is_not() {
+    assert_eq!(read_after(&[(2, "r 100\n"), (2, "r 5\n")]).await, (5, 0));
+    assert_eq!(read_after(&[(2, "r 100\n"), (20_000, "r 5\n")]).await, (5, 1));
+    for back in ["r 5\n", "r{pod=\"new\"} 5\n"] {
+        assert_eq!(read_after(&[(2, "r 100\n"), (20_000, "failed\n"), (2, back)]).await, (5, 1), "{back}");
+    }
+    assert_eq!(read_after(&[(2, "r 100\n"), (20_000, "failed\n"), (2, "r 105\n")]).await, (5, 0));
+}
+
+#[tokio::test]
+async fn a_page_that_was_held_up_is_asked_for_again_and_an_exporter_that_stays_slow_is_read() {
+    let (rig, url) = rig(&[]).await;
+    let slow = async || {
+        tokio::time::sleep(std::time::Duration::from_millis(crate::scrape::HELD_UP_MS + 1)).await;
+        "r 1\n"
+    };
+    let args =
+        ScrapeArgs { target: listen(Router::new().fallback(slow)).await.parse().unwrap(), ..args(&url, &[]) };
+    let mut scraper = Scraper::new(&args).unwrap();
+    scraper.step().await.unwrap();
+    assert_eq!(rig.lock().unwrap().states, [""; 0]);
+    while rig.lock().unwrap().states.is_empty() {
+        scraper.step().await.unwrap();
+    }
+    assert_eq!(rig.lock().unwrap().states, ["up"]);
+}
+
+#[tokio::test]
+async fn an_exporter_that_stops_ending_its_last_line_is_still_read() {
+    let read =
+        async |pages: &[&'static str]| read_after(&Vec::from_iter(pages.iter().map(|it| (2, *it)))).await;
+    assert_eq!(read(&["r 100\n", "r 101\nqueue 3", "r 103", "r 107\n"]).await, (7, 0));
+    assert_eq!(read(&["r 100\n", "r 2", "r 3", "r 7"]).await, (4, 1), "it has restarted too");
+    assert_eq!(read(&["r 9100\n", "r 91", "r 91", "r 91", "r 9105\n"]).await, (5, 0), "it stays cut");
+}
+
+#[tokio::test]
+async fn an_exporter_that_says_that_it_is_down_is_believed_with_no_flag() {
+    let (rig, url) =
+        rig(&["app_up 0\n# TYPE r counter\n", "app_up 1\nr 1234510\n", "app_up 1\nr 1234513\n"]).await;
+    run(&args(&url, &[]), 3).await.unwrap();
+    assert_eq!(outcome(&rig), (3, 0));
+    assert_eq!(rig.lock().unwrap().states, ["down", "up", "up"]);
 }
 
 #[tokio::test]
@@ -222,6 +274,6 @@ fn a_state_that_a8ed07c0_saved_opens_with_its_backlog() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("state"), include_bytes!("state-a8ed07c0")).unwrap();
     let state = crate::scrape::State::load(&dir.path().join("state")).unwrap().0.unwrap();
-    let batches = Vec::from_iter(state.backlog.unwrap().batches(state.least_batch_ms));
+    let batches = Vec::from_iter(state.backlog.unwrap().batches(state.cutting));
     assert_eq!((batches.len(), weight(parse(&batches[0].1).iter())), (1, 100));
 }
