@@ -249,6 +249,14 @@ rule = [
 ]
 "#;
 
+/// It is once the log's lines have counted, unless the series pass for lines that lack their field.
+async fn until_errors_are_safe(cluster: &Cluster) -> Result<Value> {
+    let is_safe = async || {
+        cluster.get(Node::Coordinator(0), "/v1/rules/errors").await.filter(|it| it["status"] == "SAFE")
+    };
+    wait_until("the rule of errors is SAFE", PATIENCE, is_safe).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sites_log_and_its_scraped_counters_each_count_for_their_own_rules_also_after_a_restart()
 -> Result<()> {
@@ -260,8 +268,7 @@ async fn a_sites_log_and_its_scraped_counters_each_count_for_their_own_rules_als
     for (source, body) in batches {
         let url = format!("{}/v1/records?{source}&every_ms=300000&from_age_ms=100", cluster.url(SITE));
         cluster.http().post(url).body(body).send().await?.error_for_status()?;
-        let is_listed = async || cluster.get(SITE, "/v1/sources").await.filter(|it| it.get("log").is_some());
-        wait_until("the log is listed", PATIENCE, is_listed).await?;
+        until_errors_are_safe(&cluster).await?;
     }
     for is_restarted in [false, true] {
         if is_restarted {
@@ -283,10 +290,7 @@ async fn a_sites_log_and_its_scraped_counters_each_count_for_their_own_rules_als
             of("rule=\"lines\"").zip(of("rule=\"series\"").filter(|it| *it > 0))
         };
         assert_eq!(wait_until("the series count", PATIENCE, counts).await?, (7, 40));
-        let is_safe = async || {
-            cluster.get(Node::Coordinator(0), "/v1/rules/errors").await.filter(|it| it["status"] == "SAFE")
-        };
-        wait_until("the series raise no doubt of the log's field", PATIENCE, is_safe).await?;
+        until_errors_are_safe(&cluster).await?;
     }
     Ok(())
 }

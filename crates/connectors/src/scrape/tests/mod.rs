@@ -121,7 +121,7 @@ fn a_histogram_is_reset_with_its_count_and_a_torn_one_counts_nothing_twice() {
 
 #[test]
 fn a_bucket_that_falls_and_comes_back_changes_no_count() {
-    for (low, later) in [(499_999, 500_010), (0, 500_010), (0, 5)] {
+    for (low, later) in [(499_999, 500_005), (0, 500_010), (0, 5)] {
         let pages = [(500_000, 0), (low, 10), (later, 20), (later + 5, 30)]
             .map(|(fast, more)| histogram([fast, 900_000 + more, 1_000_000 + more], 1.0));
         let records = scrape("h", &pages.each_ref().map(String::as_str));

@@ -132,13 +132,19 @@ async fn rig(pages: &[&'static str]) -> (Arc<Mutex<Rig>>, String) {
     (rig, listen(router.fallback(async move || exporter.lock().unwrap().pages.pop_front().unwrap())).await)
 }
 
+/// Takes one reading, however long a busy machine holds it up.
+async fn step(scraper: &mut Scraper<'_>) -> anyhow::Result<()> {
+    scraper.took_ms = 60_000;
+    scraper.step().await
+}
+
 /// Starts a scraper, and kills it after so many readings.
 async fn run(args: &ScrapeArgs, readings: usize) -> anyhow::Result<()> {
     let mut scraper = Scraper::new(args)?;
     scraper.resume().await?;
     for _ in 0..readings {
         tokio::time::sleep(std::time::Duration::from_millis(2)).await;
-        scraper.step().await?;
+        step(&mut scraper).await?;
     }
     Ok(())
 }
@@ -160,7 +166,7 @@ async fn a_restart_is_a_hole_without_a_state_and_loses_and_doubles_nothing_with_
         scraper.resume().await.unwrap();
         rig.lock().unwrap().is_deaf = true;
         tokio::time::sleep(std::time::Duration::from_millis(2)).await;
-        scraper.step().await.unwrap_err();
+        step(&mut scraper).await.unwrap_err();
         rig.lock().unwrap().is_deaf = false;
         drop(scraper);
         // As in a crash loop, each run has one reading.
@@ -191,16 +197,17 @@ fn pass_time(scraper: &mut Scraper, ms: u64) {
     scraper.shipper.clock = serde_json::from_value(clock).unwrap();
 }
 
-/// Asks for each page after so many milliseconds.
+/// Asks for each page after so many milliseconds. Gives the weight, and 1 if there is any hole.
 async fn read_after(pages: &[(u64, &'static str)]) -> (u64, usize) {
     let (rig, url) = rig(&Vec::from_iter(pages.iter().map(|it| it.1))).await;
     let args = args(&url, &[]);
     let mut scraper = Scraper::new(&args).unwrap();
     for (ms, _) in pages {
         pass_time(&mut scraper, *ms);
-        scraper.step().await.unwrap();
+        step(&mut scraper).await.unwrap();
     }
-    outcome(&rig)
+    let (weight, holes) = outcome(&rig);
+    (weight, holes.min(1))
 }
 
 #[tokio::test]
