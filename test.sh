@@ -16,6 +16,8 @@ export PROPTEST_RNG_SEED=${PROPTEST_RNG_SEED:-1}
 
 # The tests of these crates have no deadline on the real clock.
 simulated='package(/^safezone-(backtest|checker|lab|protocol|query|rules|simnet|store|zones)$/)'
+# This one plays hundreds of plans, and needs a thread on every core.
+plans='test(saved_plans_break_no_promise)'
 
 logs=$(mktemp -d)
 steps=$logs/steps
@@ -78,7 +80,8 @@ build() { cargo test --quiet --workspace --locked --no-run; }
 
 run_tests() { cargo nextest run --workspace --locked --no-tests warn --filterset "$1" "${arguments[@]}"; }
 # .config/nextest.toml counts these threads.
-simulated_tests() { RAYON_NUM_THREADS=4 run_tests "$simulated"; }
+simulated_tests() { RAYON_NUM_THREADS=4 run_tests "$simulated and not $plans"; }
+saved_plans() { run_tests "$simulated and $plans"; }
 real_clock_tests() { run_tests "not $simulated"; }
 documentation_tests() { cargo test --quiet --workspace --locked --doc; }
 # Cargo's own runner takes one program of tests at a time, and counts no threads.
@@ -92,7 +95,7 @@ end_phase
 
 # Whatever has a deadline on the real clock runs with no build and no simulation beside it.
 if command -v cargo-nextest >/dev/null; then
-    step simulated_tests
+    together saved_plans simulated_tests
     step documentation_tests
     end_phase
     step real_clock_tests
