@@ -48,9 +48,10 @@ def complaints(side, words, lost_at=None):
     return sum(1 for _, complaint in judge_options.each_group_and_partial_finding_is_paged(record, truth) if complaint)
 
 
-def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None, first_cut=1005, customer=None, opened=0, disk="kept", reason=None, has_failed_over=False, errors_of_a_after=None):
+def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how="kill", errors_after=None, a_fails_until=0, rule=None, first_cut=1005, customer=None, opened=0, disk="kept", reason=None, has_failed_over=False, has_mirror=True, errors_of_a_after=None, errors_of_a_before=None):
     """Site a has 100 requests, of which 40 fail if it fires. Site b has 100 too, and is away from 100 s until it is back."""
     errors = {"a": 40 if side == "FIRING" else 0, "b": their_errors}
+    errors = errors if errors_of_a_before is None else errors | {"a": errors_of_a_before}
     later = errors if errors_after is None else errors | {"b": errors_after}
     later = later if errors_of_a_after is None else later | {"a": errors_of_a_after}
 
@@ -66,7 +67,8 @@ def is_explained(side, their_errors, cut=1050, has_leave=True, back=400_000, how
         requests=functools.cache(lambda sites, _: {tick: (100 * len(sites), sum(errors_of(it, tick) for it in sites)) for tick in range(900, 2400)}),
         outages=lambda _, start, end: [{"node": "b", "began": 100_000, "down": 100_000, "up": back, "back": back, "how": how, "disk": disk}] if 100_000 <= end and start <= back else [],
         may_be_in_maintenance=lambda *_: has_leave,
-        may_have_failed_over=lambda *_: has_failed_over,
+        takeovers=[101_000] * has_failed_over,
+        coordinators_can_work=lambda *_: has_mirror,
         stalls=Stalls([]),
     )
     alert = SimpleNamespace(name="errors", truth=truth, rule=rule or options.Rule(), customer=customer, sites=frozenset("ab"), deadline_ms=lambda fires: 3000)
@@ -186,6 +188,10 @@ class Returns(unittest.TestCase):
         truth.record["end"][0]["at"] = 60_000
         truth.record.add("event", at=65_000)
         self.assertEqual(list(Truth(truth.record).requests(frozenset("a"), None)[640]), [2000, 0])
+
+    def test_a_site_that_is_lost_with_the_leader_hides_a_later_crossing_only_if_no_mirror_was_left(self):
+        later = dict(errors_of_a_before=0, errors_of_a_after=60, customer="acme", has_failed_over=True)
+        self.assertEqual([is_explained("FIRING", 0, has_mirror=it, **later) for it in (True, False)], [False, True])
 
     def test_a_site_with_a_last_word_explains_nothing(self):
         """The others were across without it as it left, and have since got worse."""

@@ -1,6 +1,7 @@
 """What was true, worked out from a record: the values from the acknowledgements, and who was away."""
 
 import bisect
+import itertools
 from collections import defaultdict
 from functools import cache, cached_property
 
@@ -14,6 +15,7 @@ from stalls import Stalls
 
 SKEW_MS = 100
 STORM_PAGES = 20
+EPOCHS_PER_TERM = 1_000_000
 
 
 class Truth:
@@ -114,6 +116,12 @@ class Truth:
     def may_have_failed_over(self, start, end):
         """A leader also gives way when the machine stalls."""
         return bool(self.outages("coordinator", start, end) or self.outages("etcd", start, end) or self.stalls.within(start, end))
+
+    @cached_property
+    def takeovers(self):
+        """When each term after the first had its first change."""
+        statuses = sorted((event["status"] for event in self.record["event"]), key=lambda it: it["epoch"])
+        return [next(of_term)["changed_at_unix_ms"] for _, of_term in itertools.groupby(statuses, lambda it: it["epoch"] // EPOCHS_PER_TERM)][1:]
 
     def losses(self, start, end):
         """Outages whose lost records may be in the window."""

@@ -122,13 +122,19 @@ def absences(alert: Any, status: dict[str, Any]) -> Iterator[tuple[int, list[Lac
             yield tick, lacking
 
 
-def has_new_leader(alert: Any, outage: Outage, tick: int) -> bool:
-    return bool(alert.truth.may_have_failed_over(outage["began"] - alert.truth.lease_ms, (tick + 1) * TICK_MS + PROMISE_MS))
+def has_stored_word(alert: Any, outage: Outage, tick: int) -> bool:
+    """Rule 3: whether a leader with no mirror took over after the site's last report, and before the cut of this tick.
+
+    A rule with customers has a mirror, if a standby has stayed up.
+    """
+    truth, began = alert.truth, outage["began"]
+    times = [at for at in truth.takeovers if began - truth.lease_ms <= at <= (tick + 1) * TICK_MS + PROMISE_MS]
+    return any(not (alert.customer and truth.coordinators_can_work(at - 2 * PROMISE_MS, at)) for at in times)
 
 
 def ticks_of_words(alert: Any, tick: int, lacking: list[Lack]) -> range:
     """A site reports at least once in each lease."""
-    first = min(it["began"] - alert.truth.lease_ms - STORED_WORDS_MS * has_new_leader(alert, it, tick) for it, _ in lacking)
+    first = min(it["began"] - alert.truth.lease_ms - STORED_WORDS_MS * has_stored_word(alert, it, tick) for it, _ in lacking)
     return range(int(first) // TICK_MS, int(max(it["down"] for it, _ in lacking)) // TICK_MS + 1)
 
 
@@ -157,7 +163,7 @@ def word_counts(alert: Any, tick: int, outage: Outage, opened_ms: float | None) 
     """
     if opened_ms is None:
         return False, False
-    is_sure = opened_ms < outage["began"] - alert.truth.lease_ms and not alert.customer and not has_new_leader(alert, outage, tick)
+    is_sure = opened_ms < outage["began"] - alert.truth.lease_ms and not alert.customer and not has_stored_word(alert, outage, tick)
     return is_sure, opened_ms <= outage["down"] + TICK_MS
 
 
@@ -191,11 +197,12 @@ def ticks_of_leaving(outage: Outage) -> range:
 
 def explains_a_crossing(alert: Any, tick: int, outage: Outage, others: frozenset[str]) -> bool:
     """Rule 3: the leader has no word of the site, and the others were across without it as it left, but not with it."""
-    if not alert.customer and not has_new_leader(alert, outage, tick):
+    if not alert.customer and not has_stored_word(alert, outage, tick):
         return False
     left = ticks_of_leaving(outage)
-    without = [*left, *(first_cut_without(alert, outage) if has_new_leader(alert, outage, tick) else [])]
-    were_across = any(is_across(alert, sums_of(alert, it, others), False) for it in without)
+    # Only a leader that took over as the site left cannot know how the others were then.
+    cannot_know = has_stored_word(alert, outage, left.stop + alert.truth.lease_ms // TICK_MS)
+    were_across = any(is_across(alert, sums_of(alert, it, others), False) for it in [*left, *(first_cut_without(alert, outage) if cannot_know else [])])
     return were_across and not all(is_across(alert, sums_of(alert, it, alert.sites), False) for it in left)
 
 
@@ -272,7 +279,7 @@ def turns(alert: Any, status: dict[str, Any], opened_ms: float | None) -> set[bo
     away = set(status["missing_sites"] + status["excluded_sites"]) & alert.sites
     lacking = [it for it in lacks(alert, tick, changed_ms) if not it.is_away and it.outage["node"] not in away]
     lacking += [Lack(it, is_away=True) for it in truth.outages("site", tick * TICK_MS - PROMISE_MS, changed_ms) if it["node"] in away]
-    is_unknown = any(it["how"] == "duplicate" or has_new_leader(alert, it, tick) for it, _ in lacking) or truth.lost_input(tick * TICK_MS, changed_ms)
+    is_unknown = any(it["how"] == "duplicate" or has_stored_word(alert, it, tick) for it, _ in lacking) or truth.lost_input(tick * TICK_MS, changed_ms)
     if alert.customer or is_unknown or not lacking or sorted(away) != sorted(it["node"] for it, is_away in lacking if is_away):
         return None
     return pages_at(alert, tick, lacking, opened_ms)
