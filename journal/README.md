@@ -134,6 +134,7 @@ Older entries use the names that the code had then:
 | [packaging](packaging.md) | A static binary and a Debian package, the upgrade, and what CI tests of them |
 | [the layout of the protocol](layout-of-the-protocol.md) | Provers, statuses and pages with no circle between them, what is left, and two installs from outside the checkout |
 | [a review of the black-box judges](review-of-the-black-box-judges.md) | Nine changes, and why each is sound |
+| [tests in phases](ci-in-phases.md) | What the tests on real processes need, and judges that excuse less |
 | [what earlier releases changed](changes-of-earlier-releases.md) | The lists that the changelog no longer holds |
 | [a shorter manual](shorter-manual.md) | From 83,000 words to 45,000: what was cut, what moved where, and what was checked |
 | [a first reading of the manual](first-reading-of-the-manual.md) | Ten stories predicted and played, a fleet set up from the guides, and what was put back |
