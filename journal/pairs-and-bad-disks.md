@@ -32,6 +32,9 @@ Three things could count a batch twice:
 - **A checkpoint had counted it before it was damaged.** So the state says which part of each hole is uncounted.
 - **The standby still has it at its old position,** and takes over. So it spoils those frames in its own copy, once it has saved them beside the log.
 
+A tester found that a member which returned after the log had aged deleted its extra batches unseen, since only segments that the active member still has are compared. So the state says where the log ended when its member went on alone,
+and a follower takes the batches that it had confirmed beyond that for strays. Batches that had already left the returning member's own log do not come back.
+
 A single last group that the active member lacks is still dropped, unless it is in a hole. It may have been refused.
 The doubt is not withdrawn when the batches are back, since nothing shows that the partner had them all. It ends with the window, or with `accept-loss`.
 
@@ -47,3 +50,25 @@ The doubt is not withdrawn when the batches are back, since nothing shows that t
 
 Timing the writer's whole turn would have needed no change to any call, but copying a window of a million keys is no hung disk. A thread that probes the disk would miss a hang at one file.
 So each call is timed, large files piece by piece, in the few functions that touch the disk.
+
+## What it costs
+
+**Acknowledgements** wait for no new sync and no new message. Each group adds about five calls at each member, to look at the open segment and to note the position.
+A loop that appends 2 kB and syncs it ran with and without those calls in turn, three times, on a busy machine with ext4. The calls took 81 to 86 µs from Python. The median of the whole was 3.99 ms either way, so on that disk the note does not slow the next sync.
+Release builds were not compared.
+
+**Availability:**
+
+- A member whose log has lost its end, or whose checkpoint is missing, now waits for its partner or for `accept-loss`. It used to go on without those batches.
+- Any call to the disk that takes a second now costs a takeover, where only the log's and the state's did.
+- If the leader changes between `accept-loss` and its commit, or the waiting member restarts, the command must be given again.
+- A member that starts asks its partner for the files that it lacks. If the partner is paused, that start takes 0.5 s longer.
+- After an edit, the active member's reports wait for one round with the standby.
+
+`checks/pairs.py --seed 81` played its ten faults of disks, power and restores at each member of a development build, on four cores beside a compiler. It had no complaint about 35,772 answers, and after a single fault input stopped for at most 0.40 s.
+
+## Not mended
+
+- **A far pair's takeover can outlast the lease.** [The earlier page](pairs.md#a-pair-that-is-far-from-the-leader) has the options. None was tried again.
+- **Slow queries beside handovers** did not repeat. Across 20 stops and kills of the active member, 29 queries took at most 2.0 s, and none left the pair out. That was one pair on an idle fleet, so it does not rule them out.
+- **The simulated pair that never came into sync** did not repeat either, in its own seed or in 280 new ones. Its cause is still unknown.

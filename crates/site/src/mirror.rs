@@ -130,6 +130,11 @@ impl Mirror {
         lock(&self.inner).tenure
     }
 
+    /// Whether the set has the partner, or may have.
+    pub fn is_awaited(&self) -> bool {
+        lock(&self.inner).is_awaited
+    }
+
     pub fn has_ended(&self) -> bool {
         lock(&self.inner).has_ended
     }

@@ -76,6 +76,8 @@ pub struct State {
     /// Those of them that no checkpoint had counted, so that a partner's copy of their batches can be taken again.
     #[serde(default)]
     pub uncounted: Vec<RangeInclusive<u64>>,
+    /// While a member of a pair goes on alone: its tenure, and where its log ended as that began.
+    pub parted: Option<(Epoch, u64)>,
     /// An operator has given up the input that was lost up to this tick.
     pub accepted_loss: Option<Tick>,
     /// The first start since a leader last acknowledged a report.

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
+use axum::http::StatusCode;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -51,6 +52,15 @@ pub enum Unread {
 }
 
 impl Unread {
+    pub fn status(&self) -> StatusCode {
+        match self {
+            Self::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::NoRoom => StatusCode::TOO_MANY_REQUESTS,
+            // Not a 4xx, which would make a shipper drop the batch.
+            Self::TooSlow | Self::BrokeOff(_) => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+
     /// A body that [`Room::read`] fails to read for this very reason.
     pub fn into_body(self) -> Body {
         Body::from_stream(futures::stream::iter([Err::<Vec<u8>, _>(self)]))

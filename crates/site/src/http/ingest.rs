@@ -407,12 +407,8 @@ impl Api {
 
     fn unread(&self, unread: Unread) -> ApiError {
         match unread {
-            Unread::TooLarge(_) => ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, unread.to_string()),
-            Unread::NoRoom => self.unable(StatusCode::TOO_MANY_REQUESTS, unread.to_string()),
-            // Not a 4xx, which would make a shipper drop the batch.
-            Unread::TooSlow | Unread::BrokeOff(_) => {
-                self.unable(StatusCode::SERVICE_UNAVAILABLE, unread.to_string())
-            }
+            Unread::TooLarge(_) => ApiError::new(unread.status(), unread.to_string()),
+            _ => self.unable(unread.status(), unread.to_string()),
         }
     }
 

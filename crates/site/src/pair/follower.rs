@@ -15,8 +15,8 @@ use safezone_protocol::{LogId, Now, Tick};
 use super::message::{End, FileStep, Held, Message, News, Receipt, Round};
 use super::{directory, files, links, strays};
 use crate::files::{is_full, is_in_place};
-use crate::log::format::Contents;
-use crate::log::{Place, Segment, reached};
+use crate::log::format::{BatchGroup, Contents};
+use crate::log::{Place, Segment, frame, reached};
 use crate::sequencer::Horizon;
 use crate::state::{State, StateFile};
 use crate::watchdog::{self, watched};
@@ -50,6 +50,8 @@ pub struct Follower {
     has_state: bool,
     /// The last batch that it has given up to make room, although the active member may still keep it for audits.
     given_up: Option<Place>,
+    /// The segments that it had before this link and that no round has changed, and the last position that it had confirmed.
+    earlier: (Vec<Segment>, u64),
     horizon: Horizon,
     progress: Arc<Mutex<Progress>>,
 }
@@ -96,11 +98,15 @@ impl Follower {
             }
         }
         let held = |it: &Segment| Ok(Held { first: it.first, bytes: it.bytes, head: directory::head(it)? });
+        let earlier = (segments.clone(), reached::read(data));
         let holdings = segments.iter().map(held).collect::<io::Result<_>>()?;
         let (state, open) =
             (StateFile::open(&data.join(STATE_FILE))?, segments.pop().map(Open::of).transpose()?);
         let (data, horizon) = (data.into(), Horizon::default());
-        Ok((Self { data, state, open, has_state: false, given_up: None, horizon, progress }, holdings))
+        Ok((
+            Self { data, state, open, has_state: false, given_up: None, earlier, horizon, progress },
+            holdings,
+        ))
     }
 
     /// Carries out all of a round but its files, and gives [`Receipt::lost_through`].
@@ -109,6 +115,8 @@ impl Follower {
         Round { cuts, appends, end, .. }: &Round,
         steady_ms: u64,
     ) -> io::Result<Option<Tick>> {
+        let changed = Vec::from_iter(cuts.iter().map(|it| it.0).chain(appends.iter().map(|it| it.0)));
+        self.earlier.0.retain(|segment| !changed.contains(&segment.first));
         if !cuts.is_empty() {
             self.with_room(|it| it.cut(cuts))?;
         }
@@ -164,6 +172,29 @@ impl Follower {
         kept.iter().try_for_each(Segment::trim)
     }
 
+    /// The active member cuts only segments that it still has. Older ones may have batches that it never had, too.
+    fn cut_old_strays(&mut self, sent: &State) -> io::Result<()> {
+        let (own, (segments, confirmed)) = (self.state.get(), &self.earlier);
+        let parted = sent.parted.filter(|_| sent.parted != own.parted && sent.is_akin_to(&own.log_ids()));
+        let (mut cuts, mut bytes) = (Vec::new(), Vec::new());
+        let Some((_, shared)) = parted.filter(|(_, shared)| shared < confirmed) else { return Ok(()) };
+        let is_old =
+            |it: &&Segment| it.first.position <= sent.removed.unwrap_or_default().position.min(*confirmed);
+        for segment in segments.iter().rev().filter(is_old).filter(|it| !self.has_given_up(it.first)) {
+            segment.read(&mut bytes)?;
+            let groups =
+                frame::intact(&bytes).filter_map(|(at, _, it)| Some((at, BatchGroup::parse(it)?.first)));
+            cuts.extend(
+                groups.filter(|(_, first)| *first > shared).map(|(at, _)| (segment.first, at)).take(1),
+            );
+        }
+        if !cuts.is_empty() {
+            self.cut(&cuts)?;
+        }
+        self.earlier.0.clear();
+        Ok(())
+    }
+
     fn append(&mut self, first: Place, from: u64, bytes: &[u8]) -> io::Result<()> {
         if self.has_given_up(first) {
             return Ok(());
@@ -200,6 +231,7 @@ impl Follower {
         let now = Now { unix_ms: end.unix_ms, steady_ms };
         let news = end.state.as_deref().map(News::parse).transpose()?;
         let (sent, rules) = news.map(|it| (it.state, it.rules_source)).unzip();
+        sent.as_ref().filter(|_| !self.has_state).map_or(Ok(()), |sent| self.cut_old_strays(sent))?;
         let (own, has_state) = (self.state.get(), self.has_state);
         let lost_through =
             strays::compare(&self.data, sent.as_ref().unwrap_or(own), own.before_guess.is_some())?;

@@ -112,7 +112,7 @@ impl Front {
     }
 
     async fn relay(&self, relayed: Relayed) -> Response {
-        let Relayed { request, unread } = &relayed;
+        let (Relayed { request, unread }, mut has_hung_up) = (&relayed, false);
         let may_repeat = request.method != "POST"
             || request.headers.iter().any(|(name, value)| name == IDEMPOTENCY_KEY && !value.is_empty());
         let (mut routes, deadline, mut is_in_doubt) =
@@ -124,7 +124,12 @@ impl Front {
             let response = match (route, relayed.clone()) {
                 (Route::Partner(forwarder), request) => match ask(&forwarder, request, &mut routes).await {
                     Answer::Given { status, headers, body } => Some(forward::response(status, headers, body)),
-                    Answer::InDoubt => unread.is_none().then(in_doubt),
+                    // A partner that hangs up twice and stays active does not know that message, as during an upgrade.
+                    Answer::InDoubt => match unread {
+                        Some(unread) => std::mem::replace(&mut has_hung_up, true)
+                            .then(|| ApiError::new(unread.status(), unread.to_string()).into_response()),
+                        None => Some(in_doubt()),
+                    },
                     Answer::NotTaken => None,
                 },
                 (Route::Own(own), request) => {

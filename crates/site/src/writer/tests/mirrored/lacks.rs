@@ -158,6 +158,33 @@ fn batches_that_a_snapshot_has_lost_count_again_once_and_by_their_old_dates() {
 }
 
 #[test]
+fn a_member_that_returns_once_the_log_has_aged_hands_in_what_a_snapshot_has_lost_and_nothing_else() {
+    for (is_snapshot, has_copied_some) in [(true, false), (false, false), (false, true)] {
+        let mut first = Site::new(LONG);
+        let mut standby = Standby::of(&mut first, new_dir());
+        first.take_x(1);
+        let snapshot = copy_of(first.dir.path());
+        first.take_x(10);
+        first.take_x(100);
+        standby.catch_up(&first);
+
+        let mut site = Site::open(LONG, if is_snapshot { snapshot } else { first.dir }, first.now);
+        site.writer.mirror = Some(Standby::of(&mut site, new_dir()).mirror);
+        site.pass(200);
+        (0..3).for_each(|_| _ = site.take_x(1000));
+        if has_copied_some {
+            Standby::of(&mut site, standby.dir.clone()).round(&site);
+        }
+        site.idle(20);
+        assert!(site.segments().is_empty());
+        let mut standby = Standby::of(&mut site, standby.dir.clone());
+        assert_eq!(standby.catch_up(&site).is_some(), is_snapshot);
+        standby.hand_in(&mut site);
+        assert_eq!(site.window().0, [6, 3111]);
+    }
+}
+
+#[test]
 fn batches_that_damage_has_taken_count_again_once_unless_a_checkpoint_has_them() {
     for has_checkpoint in [false, true] {
         let (site, standby) = three_segments();
