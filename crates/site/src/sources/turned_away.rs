@@ -201,8 +201,13 @@ impl TurnedAway {
             let lately = self.lately.get(&spell.source);
             let are_outnumbered =
                 |factor, more| lately.is_some_and(|it| it.are_outnumbered(tick, factor, more));
-            // A source that has sent no such line since may never speak again, so the others' records then count against them.
-            let others = if spell.through > self.judged { 0 } else { spell.others_since };
+            // Input with no name may never come again, so the others' records count against it once it has stopped.
+            // A named source says when it will speak, and lags if it does not.
+            let others = if spell.source != super::NAMELESS || spell.through > self.judged {
+                0
+            } else {
+                spell.others_since
+            };
             spell.outnumbered = are_outnumbered(1.0, others).then_some(tick).or(spell.outnumbered);
             // A share that hovers about one half would otherwise change every rule's status at every beat.
             let is_growing =

@@ -217,3 +217,18 @@ fn the_doubt_of_a_refused_body_ends_a_lease_after_good_records_outnumber_it_unle
         }
     }
 }
+
+#[test]
+fn a_source_that_seldom_sends_and_is_always_malformed_stays_in_doubt_between_its_batches() {
+    let mut rig = Rig::new(&COUNT.replace("1m", "10m"));
+    for (good, rejected) in [(800, 0), (0, 900), (0, 900)] {
+        rig.request(
+            "source=big&every_ms=25000&from_age_ms=25000",
+            Some(rig.lines(good).with_flaws(rejected, 0)),
+        );
+        for _ in 0..25 {
+            rig.run(1, |rig| rig.send("small", 100));
+            assert_eq!(rig.is_safe(), good > 0);
+        }
+    }
+}
