@@ -37,4 +37,4 @@ For rules that read only weights, equal gains round alike, unless they are of on
 ## A log under an imported rule
 
 Without `--log-metric`, an imported total is still SAFE at a site that has only a log. To that site, a rule that was meant for its log and one that is meant for other sites' exporters are the same text and the same input.
-Only the leader could tell that no site at all reads the rule's metric, and sites do not report their metrics to it.
+Only the leader could tell that no site at all reads the rule's metric, and sites do not report their metrics to it. `a_total_is_not_safe_while_only_a_log_arrives` is expected to fail.

@@ -13,6 +13,6 @@
 **What is left.**
 
 - With `--site-label`, a site that lacks the label counts for no group of an alert for each series. `rules apply` warns. The cure is a default for a site's label, which rules do not have.
-- A counter `x_sum` that rises while `x_count` stands still counts only once that rises. Reading the two apart would make `x_sum` a new series to a saved state, which would count its whole past.
+- A counter `x_sum` that rises while `x_count` stands still counts only once that rises. Reading the two apart would make `x_sum` a new series to a saved state, which would count its whole past. `a_counter_named_sum_counts_while_one_named_count_stands_still` is expected to fail.
 - A counter's own label `le` does not tell its series apart.
-- Observations beyond 9.2e12 still do not count under a limit of less than a million, and a key beyond 1,024 bytes has `too_many_groups`.
+- Observations beyond 9.2e12 still do not count under a limit of less than a million, and a key beyond 1,024 bytes has `too_many_groups`. `observations_in_the_trillions_count_under_a_small_limit` is expected to fail.

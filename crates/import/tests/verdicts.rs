@@ -386,3 +386,22 @@ fn observations_in_the_trillions_count_for_a_quantile() {
         json!({ "status": "FIRING" }),
     );
 }
+
+#[test]
+#[should_panic(expected = "it is SAFE over a failing log")]
+fn a_total_is_not_safe_while_only_a_log_arrives() {
+    let alert = alert("sum(rate(r{status=~'5..'}[1m])) > 5");
+    let found = failures(&alert, &[(json!({ "status": 500 }), 100)], json!({ "status": "SAFE" }));
+    assert!(!found.is_empty(), "it is SAFE over a failing log");
+}
+
+#[test]
+#[should_panic(expected = "`__observed__` is beyond")]
+fn observations_in_the_trillions_count_under_a_small_limit() {
+    let records = [(observed(100.0, 50.0), 10), (observed(1e14, 5e13), 10)];
+    expect(
+        "histogram_quantile(0.9, sum by (le) (rate(h_bucket[1m]))) > 1000",
+        &records,
+        json!({ "status": "FIRING" }),
+    );
+}

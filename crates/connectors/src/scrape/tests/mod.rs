@@ -409,3 +409,10 @@ fn a_gauge_that_says_why_a_metric_is_hidden_is_believed_unasked() {
     }
     assert_eq!(failure(&["e"], "app_up 1\nreplica_up 0\n# TYPE e counter"), None);
 }
+
+#[test]
+#[should_panic(expected = "the sum is held back")]
+fn a_counter_named_sum_counts_while_one_named_count_stands_still() {
+    let page = |sum| format!("# TYPE x_count counter\nx_count 5\n# TYPE x_sum counter\nx_sum {sum}");
+    assert!(!scrape("x_sum", &[&page(10), &page(20)])[0].is_empty(), "the sum is held back");
+}
