@@ -178,6 +178,12 @@ class Returns(unittest.TestCase):
         alert = self.alert(lambda _: 0, before=0, after=30)
         self.assertEqual([unseen.turns(alert, self.change("FIRING", tick), None) for tick in (405, 440)], [{False}, {True}])
 
+    def test_a_page_may_open_by_the_word_of_a_site_that_is_back_only_while_its_hole_is_long(self):
+        alert = self.alert(lambda tick: 10 if tick % 40 else 0, before=30, after=0)
+        self.assertEqual([True in unseen.turns(alert, self.change("FIRING", tick), None) for tick in (540, 570)], [True, False])
+        alert = self.alert(lambda tick: 10 if tick % 40 else 0, before=0, after=0)
+        self.assertEqual(unseen.turns(alert, self.change("FIRING", 540), None), {False})
+
     def test_the_seen_value_alone_opens_no_page_and_ends_none(self):
         without_b = self.change("UNCERTAIN", 350, missing="b")
         self.assertEqual([unseen.turns(self.alert(lambda _: 4, it, it), without_b, None) for it in (0, 9)], [{False}, {True}])

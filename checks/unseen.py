@@ -34,7 +34,7 @@ class Lack(NamedTuple):
 
 class Reading(NamedTuple):
     seen: Sums
-    # A page opens if the first is across. One that is open stays so while none is back.
+    # A page opens if any is across. One that is open stays so while none is back.
     filled: list[Sums]
 
 
@@ -138,8 +138,8 @@ def ticks_of_words(alert: Any, tick: int, lacking: list[Lack]) -> range:
     return range(int(first) // TICK_MS, int(max(it["down"] for it, _ in lacking)) // TICK_MS + 1)
 
 
-def stand_ins(alert: Any, tick: int, lack: Lack, hole: tuple[float, float], word: Sums, counts_its_word: bool) -> list[Sums]:
-    """Rule 1: what the filled value adds for one site. If there are two, a page that is open ends when it is back with either."""
+def stand_ins(alert: Any, tick: int, lack: Lack, hole: tuple[float, float], word: Sums, counts_its_word: bool, is_open: bool) -> list[Sums]:
+    """Rule 1: what the filled value adds for one site. If there are two, a page opens or ends by either."""
     if lack.is_away:
         return [word]
     truth, part = alert.truth, part_of_window(alert.truth, hole, tick)
@@ -153,16 +153,17 @@ def stand_ins(alert: Any, tick: int, lack: Lack, hole: tuple[float, float], word
     stretched = [round(it * part / (1 - part)) for it in own]
     if not counts_its_word or part <= LONG:
         return [stretched]
-    return [by_word] if alert.name in truth.option_rules and own[0] < alert.rule.min_records else [stretched, by_word]
+    has_too_few = alert.name in truth.option_rules and own[0] < (alert.rule.min_records if is_open else 1)
+    return [by_word] if has_too_few else [stretched, by_word]
 
 
 def word_counts(alert: Any, tick: int, outage: Outage, opened_ms: float | None) -> tuple[bool, bool]:
-    """Whether a site that is back surely has a word for the open page, and whether it may have.
+    """Whether a site that is back surely has a word that counts, and whether it may have.
 
-    The page must have been open as the leader last heard of it. Of a customer, or after a takeover, there may be no word.
+    A page that is open must have been so as the leader last heard of it. Of a customer, or after a takeover, there may be no word.
     """
     if opened_ms is None:
-        return False, False
+        return False, True
     is_sure = opened_ms < outage["began"] - alert.truth.lease_ms and not alert.customer and not has_stored_word(alert, outage, tick)
     return is_sure, opened_ms <= outage["down"] + TICK_MS
 
@@ -178,7 +179,7 @@ def readings(alert: Any, tick: int, lacking: list[Lack], opened_ms: float | None
     for then, begins, ends, lax in itertools.product(ticks_of_words(alert, tick, lacking), (0, 1), (0, 1), (0, 1)):
         words = [sums_of(alert, then, frozenset([it["node"]])) for it, _ in lacking]
         each = zip(lacking, holes, words, counts)
-        added = [stand_ins(alert, tick, lack, (hole[begins][0], hole[ends][1]), word, does[lax]) for lack, hole, word, does in each]
+        added = [stand_ins(alert, tick, lack, (hole[begins][0], hole[ends][1]), word, does[lax], opened_ms is not None) for lack, hole, word, does in each]
         yield Reading(seen, [[sum(parts) for parts in zip(seen, *(it[nth] for it in added))] for nth in (0, -1)])
 
 
@@ -188,7 +189,7 @@ def is_across(alert: Any, sums: Sums, is_open: bool) -> bool:
 
 
 def is_filled_across(alert: Any, reading: Reading, is_open: bool) -> bool:
-    return all(is_across(alert, it, is_open) for it in reading.filled[: None if is_open else 1])
+    return (all if is_open else any)(is_across(alert, it, is_open) for it in reading.filled)
 
 
 def ticks_of_leaving(outage: Outage) -> range:

@@ -35,7 +35,7 @@ By reading, that is the plain cut that `cut_at_crossing` falls back on when it h
 
 **The paused site of 800 is still ignored.** No idle machine was free to show that it is steady. One try on four cores ended as it started, on a port that was taken.
 
-The review's other suspects hold a true deadline, or sleep in a way that a stall makes less strict and does not fail. They are unchanged, and passed on a third of a core each.
+The review's other suspects hold a true deadline, or have a sleep with a second or more to spare. They are unchanged, and passed on a third of a core each.
 
 ## The black-box judges
 
@@ -50,5 +50,7 @@ The review's other suspects hold a true deadline, or sleep in a way that a stall
 |---|--:|--:|
 | `promises.py --short` | 27 | 1 |
 | `week.py --seconds 100` | 4 | 0 |
+
+A record of seed 1 still has each of the 56 mutations caught that it gives an occasion for.
 
 The one failure was on starved cores: two leaders in a row stepped down for lack of processor time, and two pages came 4.5 s after their change. Nothing was wrong.
