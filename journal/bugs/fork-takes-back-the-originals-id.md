@@ -11,3 +11,6 @@
 **Fix.** A fork keeps its id, and begins with no in-sync set.
 
 **Test.** `a_fork_keeps_its_own_id_although_its_sites_remember_later_epochs_of_the_original`.
+
+**The second time.** That restore left the store no longer marked as a fork, so the next copies of the sites gave it the original's id after all. It now keeps the mark through every restore, in the two flags that a generation already had.
+The pager of such a store takes any notes with another id for the original's. The test is `sites_that_are_copies_of_the_originals_never_give_a_fork_its_id_and_do_give_it_to_a_lost_store`.

@@ -1,7 +1,5 @@
 //! What a new leader does about the cells that it finds: its flags may name other receivers, and the store may have been restored.
 
-use safezone_protocol::Origin;
-
 use super::book::{ALERTMANAGER, Book, Receiver};
 use super::page::{FIRST_TICKET, Ids};
 use super::saved::Cells;
@@ -50,8 +48,9 @@ pub(super) fn set_receivers(book: &mut Book, now_ms: u64, named: &[String], move
 /// Takes in that the `cells` which the book was filled from are of an earlier generation, or of another fleet.
 pub(super) fn begin_generation(book: &mut Book, cells: &Cells) {
     let generation = book.stored.generation().clone();
-    let is_of_another_fleet = !generation.is_restore() && ![0, generation.fleet.0].contains(&cells.fleet_id);
-    let is_fork = generation.origin == Origin::Fork || is_of_another_fleet;
+    // A store that was lost had an id of its own for a moment, and the notes of 0.2.0 have none.
+    let may_be_ours = !generation.is_of_a_fork() && (generation.is_restore() || cells.fleet_id == 0);
+    let is_fork = cells.fleet_id != generation.fleet.0 && !may_be_ours;
     for shelf in book.shelves.values_mut() {
         let mut older = &shelf.open | &shelf.ended;
         older.remove_range(generation.began.0..FIRST_TICKET);

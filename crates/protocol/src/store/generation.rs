@@ -74,6 +74,8 @@ pub enum Origin {
     Restore,
     /// An operator has made a copy of a store into another fleet.
     Fork,
+    /// Such a fleet's store was restored.
+    RestoredFork,
 }
 
 /// How far the alerts have been judged afresh since a restore.
@@ -103,7 +105,12 @@ pub struct Generation {
 impl Generation {
     /// Whether the fleet has had an earlier one, whose pages may still be open.
     pub fn is_restore(&self) -> bool {
-        self.origin == Origin::Restore
+        matches!(self.origin, Origin::Restore | Origin::RestoredFork)
+    }
+
+    /// Whether the fleet began as a copy of another, whose id its sites and its pager's notes may still have.
+    pub fn is_of_a_fork(&self) -> bool {
+        matches!(self.origin, Origin::Fork | Origin::RestoredFork)
     }
 
     /// The end of the second in which it began.

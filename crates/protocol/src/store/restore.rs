@@ -74,9 +74,9 @@ impl Stored {
         let proofs =
             Vec::from_iter(recall.recollections.iter().filter(|it| lineage.was_restored(self.epoch, **it)));
         // A store that began empty has made its id up. A fork was given one, and its sites may be copies of the original's.
-        let remembered =
-            proofs.iter().map(|it| it.fleet).filter(|_| lineage.generation.origin != Origin::Fork);
-        let known_ids = remembered.chain([lineage.generation.fleet]);
+        let is_of_a_fork = lineage.generation.is_of_a_fork();
+        let remembered_ids = proofs.iter().map(|it| it.fleet).filter(|_| !is_of_a_fork);
+        let known_ids = remembered_ids.chain([lineage.generation.fleet]);
         let known_id = known_ids.into_iter().find(|id| *id != FleetId(0) && !recall.is_fork);
         let fleet = known_id.unwrap_or(recall.unused_id);
         let (began, begins) = (Epoch::start_of(term), recall.is_fork || !proofs.is_empty());
@@ -86,8 +86,8 @@ impl Stored {
             lineage.confirm(lineage.generation.start(), []);
             (self.marks, lineage.pairs) = Default::default();
         } else if begins {
-            let review = Review::Pending([].into());
-            lineage.begin(Generation { fleet, began, origin: Origin::Restore, review });
+            let origin = if is_of_a_fork { Origin::RestoredFork } else { Origin::Restore };
+            lineage.begin(Generation { fleet, began, origin, review: Review::Pending([].into()) });
         }
         for (site, edition) in recall.recollections.iter().filter_map(|it| it.edition) {
             lineage.note_lost(site, edition);

@@ -13,6 +13,7 @@ mod edits_in_a_row;
 mod estimates;
 mod floods;
 mod floors;
+mod forks;
 mod generations;
 mod gone_fields;
 mod groups;

@@ -22,7 +22,7 @@ pub struct StoredGeneration {
 }
 
 impl From<&Generation> for StoredGeneration {
-    fn from(Generation { fleet, began, origin, review }: &Generation) -> Self {
+    fn from(generation @ Generation { fleet, began, review, .. }: &Generation) -> Self {
         let judged = match review {
             Review::Done => None,
             Review::Pending(judged) => Some(judged),
@@ -30,8 +30,8 @@ impl From<&Generation> for StoredGeneration {
         Self {
             fleet_id: fleet.0,
             began_epoch: began.0,
-            is_restore: *origin == Origin::Restore,
-            is_fork: *origin == Origin::Fork,
+            is_restore: generation.is_restore(),
+            is_fork: generation.is_of_a_fork(),
             is_under_review: judged.is_some(),
             judged: judged.into_iter().flatten().copied().collect(),
         }
@@ -41,7 +41,8 @@ impl From<&Generation> for StoredGeneration {
 impl From<StoredGeneration> for Generation {
     fn from(stored: StoredGeneration) -> Self {
         let origin = match (stored.is_restore, stored.is_fork) {
-            (true, _) => Origin::Restore,
+            (true, true) => Origin::RestoredFork,
+            (true, false) => Origin::Restore,
             (false, true) => Origin::Fork,
             (false, false) => Origin::Seed,
         };
@@ -134,7 +135,8 @@ mod tests {
     #[test]
     fn a_lineage_comes_back_as_it_was_stored() {
         let reviews = [Review::Done, Review::Pending([].into()), Review::Pending([3, 5].into())];
-        for (origin, review) in [Origin::Seed, Origin::Restore, Origin::Fork].into_iter().zip(reviews) {
+        let origins = [Origin::Seed, Origin::Restore, Origin::Fork, Origin::RestoredFork];
+        for (origin, review) in origins.into_iter().zip(reviews.into_iter().cycle()) {
             let generation = Generation { fleet: FleetId(7), began: Epoch(20), origin, review };
             let skipped = vec![Epoch(3)..Epoch(7), Epoch(9)..Epoch(20)];
             let lineage = Lineage { generation, skipped, ..Lineage::default() };
