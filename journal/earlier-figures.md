@@ -261,7 +261,7 @@ One seed flatters: over five, [an earlier build](earlier-figures.md#rules-for-th
 ## Many keys
 
 800 uneven sites at 150,000 records a second, with [long-tailed customers](../docs/internals/scenarios.md#a-million-customers), from a cold start. Every answer was checked.
-**In the fourth row the first status took 3.3 s, so about 5,000 alerts were [0.3 s late](../docs/known-issues.md).** No other promise broke.
+**In the fourth row the first status took 3.3 s, so about 5,000 alerts were [0.3 s late](../README.md#known-issues).** No other promise broke.
 
     scripts/long-tail-table.py --seed 73511 --keys 100000 --sample 1 --push-sample 3 --seconds 600 --for 1m day
 

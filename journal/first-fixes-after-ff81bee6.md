@@ -27,7 +27,7 @@ and [a rule's last site](bugs/page-outlives-its-rules-last-site.md). Each had ch
 - The judges' excuses are as they were, and the simulator has no property for data that stand still.
 - The test of a running fleet's upgrade still starts from 1a9b12ab. Only ff81bee6's stored data are opened in CI.
 - The test of a gradual storm, which once failed under load, did not fail in 50 runs and is untraced.
-- Many open bugs have no test that is expected to fail. [The known issues](../docs/known-issues.md) say which.
+- Many open bugs have no test that is expected to fail. [The known issues](../README.md#known-issues) say which.
 
 ## To look at again
 

@@ -1,6 +1,6 @@
 # The fixes after 93567dac
 
-These were aimed at the wrong answers that [the first fixes](first-fixes-after-ff81bee6.md) had left. They did not finish them: [the known issues](../docs/known-issues.md) have the rest.
+These were aimed at the wrong answers that [the first fixes](first-fixes-after-ff81bee6.md) had left. They did not finish them: [the known issues](../README.md#known-issues) have the rest.
 
 ## What was run
 
