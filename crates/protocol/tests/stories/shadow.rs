@@ -124,7 +124,8 @@ fn an_edit_that_reads_a_new_field_takes_a_rule_out_of_the_shadow_or_into_it_at_o
         ));
         fail_from(&mut stage, 15.0, true);
         stage.run_to(18.0);
-        assert_eq!(stage.rules().switches().count(), 1);
+        // A version that has only been a shadow may be noisy, and does not go on.
+        assert_eq!(stage.rules().switches().count(), usize::from(after));
         assert_eq!(spells(&stage), [(0, true, after)]);
     }
 }
