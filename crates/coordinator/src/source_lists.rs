@@ -21,40 +21,58 @@ const SITES_IN_A_TURN: usize = 16;
 /// The note is written again no sooner than this allows. It is about a megabyte for 24,000 sources, before it is compressed.
 const NOTE_BYTES_PER_MS: usize = 100;
 
-/// The note remembers so many calls.
-const CALLS_MAX: usize = 100;
+/// The note remembers so many calls for each site.
+const CALLS_MAX: usize = 4;
 
 /// What the store keeps of the sources.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Default)]
 pub struct Note {
     pub lists: BTreeMap<SiteId, SiteList>,
     /// The digests of the last calls that retired sources. A call is listed among the edits only after its note is written.
+    calls: BTreeMap<SiteId, VecDeque<u64>>,
+}
+
+/// One site's part, as it is stored under the site's name. Earlier releases read and write only the list.
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    #[serde(flatten)]
+    list: SiteList,
+    site: Option<SiteId>,
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     calls: VecDeque<u64>,
 }
 
 impl Note {
-    /// Earlier releases wrote only the lists, by the names of their sites.
     fn read(json: &[u8], fleet: &Fleet) -> serde_json::Result<Self> {
-        serde_json::from_slice(json).or_else(|_| {
-            let by_name: BTreeMap<String, SiteList> = serde_json::from_slice(json)?;
-            let list_of = |(site, _): (SiteId, _)| {
-                Some((
-                    site,
-                    fleet.sites[site.index()].names().filter_map(|it| by_name.get(it)).last()?.clone(),
-                ))
-            };
-            Ok(Self { lists: fleet.members().filter_map(list_of).collect(), ..Self::default() })
-        })
+        let mut note = Self::default();
+        for (name, Entry { list, site, calls }) in serde_json::from_slice::<BTreeMap<String, Entry>>(json)? {
+            let had_name = |site: &SiteId| fleet.sites[site.index()].former_names.contains(&name);
+            let renamed = || fleet.members().map(|(site, _)| site).find(had_name);
+            if let Some(site) = site.or_else(|| fleet.id_of(&name)).or_else(renamed) {
+                note.lists.insert(site, list);
+                note.calls.insert(site, calls);
+            }
+        }
+        Ok(note)
     }
 
-    pub fn has_followed(&self, call: Option<u64>) -> bool {
-        call.is_some_and(|call| self.calls.contains(&call))
+    fn write(&self, fleet: &Fleet) -> Vec<u8> {
+        let entry = |(site, name)| {
+            let (list, calls) = (self.lists.get(&site)?.clone(), self.calls.get(&site).cloned());
+            Some((name, Entry { list, site: Some(site), calls: calls.unwrap_or_default() }))
+        };
+        let entries: BTreeMap<&str, _> = fleet.members().filter_map(entry).collect();
+        serde_json::to_vec(&entries).expect("the maps have strings for keys")
     }
 
-    pub fn note_call(&mut self, call: Option<u64>) {
-        self.calls.extend(call);
-        self.calls.drain(..self.calls.len().saturating_sub(CALLS_MAX));
+    pub fn has_followed(&self, site: SiteId, call: Option<u64>) -> bool {
+        self.calls.get(&site).zip(call).is_some_and(|(calls, call)| calls.contains(&call))
+    }
+
+    pub fn note_call(&mut self, site: SiteId, call: Option<u64>) {
+        let calls = self.calls.entry(site).or_default();
+        calls.extend(call);
+        calls.drain(..calls.len().saturating_sub(CALLS_MAX));
     }
 }
 
@@ -186,7 +204,7 @@ impl Replica {
         let note = self.source_lists.held().as_mut().filter(|held| held.term == term).map(|held| {
             // A site that is retired and added again lists its sources afresh.
             held.note.lists.retain(|site, _| fleet.sites.get(site.index()).is_some_and(|it| !it.retired));
-            let note = serde_json::to_vec(&held.note).expect("the maps have strings and numbers for keys");
+            let note = held.note.write(&fleet);
             held.is_saved = true;
             held.save_due = Instant::now() + Duration::from_millis((note.len() / NOTE_BYTES_PER_MS) as u64);
             note
@@ -211,7 +229,10 @@ mod tests {
         let note = Note::read(old.as_bytes(), &fleet).unwrap();
         assert_eq!(note.lists[&SiteId(0)].retiring.len(), 1);
         assert_eq!(note.lists[&SiteId(1)].sources["web-1"], SourceState::Awaited);
-        let again = Note::read(&serde_json::to_vec(&note).unwrap(), &Fleet::default()).unwrap();
-        assert_eq!(again.lists, note.lists);
+        let written = note.write(&fleet);
+        assert_eq!(Note::read(&written, &Fleet::default()).unwrap().lists, note.lists);
+        // This is how the last release reads it, if one leads again during an upgrade.
+        let by_name: BTreeMap<String, SiteList> = serde_json::from_slice(&written).unwrap();
+        assert_eq!(by_name["lima-1"], note.lists[&SiteId(1)]);
     }
 }

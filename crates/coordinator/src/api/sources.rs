@@ -79,7 +79,7 @@ async fn stop_waiting(
     let tick = api.lead(|machine, now| Ok(machine.now(now).tick())).await?;
     let (term, outcome) = api
         .with_source_lists(|note| {
-            if note.has_followed(call.digest) {
+            if note.has_followed(id, call.digest) {
                 return Ok(());
             }
             let list = note.lists.entry(id).or_default();
@@ -90,7 +90,7 @@ async fn stop_waiting(
                 return Err(ApiError::not_found(why));
             }
             names.iter().filter(|_| !call.is_dry_run).for_each(|name| _ = list.retire(name, tick));
-            note.note_call(call.digest);
+            note.note_call(id, call.digest);
             Ok(())
         })
         .await?;
