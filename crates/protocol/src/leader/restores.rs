@@ -6,7 +6,8 @@ use super::Leader;
 use super::overlaps::deciding;
 use super::rules::Monitored;
 use crate::monitor::Scope;
-use crate::{Epoch, Gaps, Now, Recollection, Review, Tick};
+use crate::timing::PROMISE_MS;
+use crate::{Epoch, Gaps, Now, Recollection, Review, TICK_MS, Tick};
 
 impl Leader {
     /// What the sites remember, if it shows that the store was restored. This term then decides nothing more, and the claim of
@@ -36,9 +37,14 @@ impl Leader {
     /// An operator gives up what the store has lost before this tick.
     pub fn confirm_store(&mut self, tick: Tick) {
         self.confirmed_at = Some(tick);
+        // No page could open while the store lacked an edit. The old ones end only once those that are owed have had their time.
+        self.review_ends_at = self.sites.is_store_behind().then(|| tick + PROMISE_MS / TICK_MS);
         self.publisher.edit_lineage(|lineage| {
             lineage.confirm(tick, self.sites.claimed_editions());
-            (lineage.skipped, lineage.generation.review) = (Vec::new(), Review::Done);
+            lineage.skipped = Vec::new();
+            if self.review_ends_at.is_none() {
+                lineage.generation.review = Review::Done;
+            }
         });
     }
 
@@ -58,6 +64,10 @@ impl Leader {
 
     /// Tells the store which rules and regions have been judged afresh. Old pages end by this, so it follows their alerts' states.
     pub(super) fn store_review(&mut self, now: Now) {
+        if self.review_ends_at.take_if(|tick| *tick <= now.tick()).is_some() && !self.sites.is_store_behind()
+        {
+            self.publisher.edit_lineage(|lineage| lineage.generation.review = Review::Done);
+        }
         let Review::Pending(known) = &self.publisher.lineage().generation.review else { return };
         if self.sites.is_store_behind() {
             return;

@@ -290,3 +290,25 @@ fn a_key_with_no_limit_is_not_across_although_its_ratio_is_infinite() {
     stage.run(3_000);
     assert_eq!((told(&stage), stage.answer_for("acme")), (vec!["firing", "resolved"], Some("SAFE")));
 }
+
+#[test]
+fn a_confirmation_lets_old_pages_end_only_after_a_key_that_still_fails_has_its_new_one() {
+    let mut stage = Stage::keyed(1, OWN_LIMITS);
+    stage.run(5_000);
+    apply_rows(&mut stage, "acme,0.05");
+    stage.set(1, "acme", FAILING);
+    stage.run(3_000);
+    let backup = stage.back_up();
+    apply_rows(&mut stage, "acme,0.05\nbolt,0.9");
+    stage.run(3_000);
+    stage.restore(backup);
+    stage.run(10_000);
+    stage.changes.clear();
+    let (leader, now) = stage.first();
+    leader.confirm_store(now).unwrap();
+    for _ in 0..400 {
+        stage.run(10);
+        assert!(!stage.back_up().may_end_all_older_pages() || told(&stage) == ["firing"]);
+    }
+    assert!(stage.back_up().may_end_all_older_pages());
+}
