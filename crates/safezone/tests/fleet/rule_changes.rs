@@ -44,3 +44,43 @@ async fn a_rule_applied_to_a_paused_leader_reaches_a_site_that_was_down() {
     state(&trial, State::Safe).await;
     judge(trial).await;
 }
+
+/// See journal/bugs/new-rule-pages-late-after-a-handover.md.
+#[tokio::test]
+#[should_panic(expected = "the new rule has its incident")]
+async fn a_rule_that_is_added_just_after_a_handover_pages_at_once() {
+    use safezone_lab::cluster::{Cluster, Node, Spec, wait_until};
+
+    use crate::shown::until;
+
+    let rule = |name| format!("[[rule]]\nname = '{name}'\nvalue = 'mean(x)'\nby = ['customer']\nabove = 1\n");
+    let first = format!("fields = {{ x.type = 'number', customer.type = 'string' }}\n{}", rule("first"));
+    let spec = Spec { pairs: true, ..Spec::new(crate::harness::BINARY, &first, 2) };
+    let mut cluster = Cluster::start(spec).await.unwrap();
+    let [active, standby] = cluster.in_sync(0).await.unwrap();
+    let fail = async |cluster: &Cluster, customer: &str| {
+        let post = async || {
+            let post = cluster.http().post(format!("{}/v1/records", cluster.url(standby)));
+            post.body(format!(r#"{{"x": 5, "customer": "{customer}"}}"#))
+                .send()
+                .await
+                .ok()?
+                .error_for_status()
+                .ok()
+        };
+        wait_until("the site takes records", crate::pages::chain::PATIENCE, post).await.unwrap();
+        let path = format!("/v1/rules/first/group?customer={customer}");
+        until(cluster, &path, "/incident/state", "open").await.unwrap();
+    };
+    fail(&cluster, "before").await;
+    cluster[active].terminate();
+    wait_until("it has stopped", crate::pages::chain::PATIENCE, async || cluster[active].reap())
+        .await
+        .unwrap();
+    fail(&cluster, "between").await;
+    let client = crate::harness::client(&[cluster.url(Node::Coordinator(0)).into()]);
+    client.apply(&(first + &rule("new")), false).await.unwrap();
+    fail(&cluster, "after").await;
+    let paged = until(&cluster, "/v1/rules/new/group?customer=after", "/incident/state", "open").await;
+    paged.expect("the new rule has its incident");
+}

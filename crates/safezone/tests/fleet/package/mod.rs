@@ -4,6 +4,7 @@
 //! `scripts/package.sh` has built, name it in `SAFEZONE_PACKAGE`.
 #![cfg(target_os = "linux")]
 
+mod guides;
 mod machines;
 mod pairs;
 mod runbook;

@@ -14,11 +14,11 @@ use super::{make_empty_root, package};
 use crate::harness::BINARY;
 use crate::security::PATIENCE;
 
-const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+pub const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// One of the two machines of `site-0`.
-struct Machine {
-    host: String,
+pub struct Machine {
+    pub host: String,
     listen: String,
     pair_listen: String,
 }
@@ -59,7 +59,7 @@ impl Machine {
     }
 }
 
-async fn until_site(machines: &Machines, what: &str, is_it: impl Fn(&Value) -> bool) -> Result<()> {
+pub async fn until_site(machines: &Machines, what: &str, is_it: impl Fn(&Value) -> bool) -> Result<()> {
     wait_until(what, PATIENCE, async || {
         let (_, site) =
             machines.fleet.curl(Node::Coordinator(0), "/v1/sites/site-0", Some("read.token"), &[]);
@@ -68,30 +68,36 @@ async fn until_site(machines: &Machines, what: &str, is_it: impl Fn(&Value) -> b
     .await
 }
 
-#[tokio::test]
-async fn the_guide_makes_a_pair_of_a_lone_site_replaces_a_member_and_makes_it_lone_again() -> Result<()> {
-    let guide = fs::read_to_string(format!("{REPOSITORY}/docs/guides/pairs.md"))?.replace("oslo", "site-0");
-    let commands = |heading| commands_under(heading, &guide).context(heading);
-    let mut machines = Machines::new()?;
+/// Starts the fleet, with `site-0` as a lone site on the first of two machines.
+pub async fn install(machines: &mut Machines) -> Result<[Machine; 2]> {
     let lone = machines.fleet.cluster.url(Node::Site(0)).replace("https://", "");
     let mut free = || machines.fleet.cluster.free_address().map(|it| it.to_string());
     let a = Machine { host: format!("site-0.{DOMAIN}"), listen: lone, pair_listen: free()? };
     let b = Machine { host: format!("site-0-b.{DOMAIN}"), listen: free()?, pair_listen: free()? };
-    let elsewhere = free()?;
     let (dir, fleet) = (machines.dir(), &machines.fleet);
-    make_empty_root(&b.root(&machines))?;
-    a.wire(&machines, &b)?;
-    b.wire(&machines, &a)?;
+    make_empty_root(&b.root(machines))?;
+    a.wire(machines, &b)?;
+    b.wire(machines, &a)?;
     let curlrc = fs::read_to_string(dir.join(".curlrc"))?;
     fs::write(dir.join(".curlrc"), format!("{curlrc}connect-to = {}:9100:{}\n", b.host, b.listen))?;
     symlink(format!("{REPOSITORY}/deploy"), dir.join("deploy"))?;
     symlink(BINARY, dir.join("bin/safezone"))?;
 
     let package = package(&dir.join("target/packages"))?;
-    let credentials = a.root(&machines).join("etc/safezone/credentials");
+    let credentials = a.root(machines).join("etc/safezone/credentials");
     machines.shell(&format!("mkdir -p {0} && cp pki/nodes/site-0/* {0}", credentials.display()))?;
     machines.nodes.iter().try_for_each(|node| machines.set_up(*node, &package))?;
-    fleet.until_missing(&[]).await?;
+    fleet.until_missing(&[]).await.map(|()| [a, b])
+}
+
+#[tokio::test]
+async fn the_guide_makes_a_pair_of_a_lone_site_replaces_a_member_and_makes_it_lone_again() -> Result<()> {
+    let guide = fs::read_to_string(format!("{REPOSITORY}/docs/guides/pairs.md"))?.replace("oslo", "site-0");
+    let commands = |heading| commands_under(heading, &guide).context(heading);
+    let mut machines = Machines::new()?;
+    let [a, b] = install(&mut machines).await?;
+    let elsewhere = machines.fleet.cluster.free_address()?.to_string();
+    let (dir, fleet) = (machines.dir(), &machines.fleet);
     assert_eq!(a.send(&machines, 1000, "site-0")?, "200");
 
     // A member of another site is turned away, even in the place of one that is awaited.
