@@ -8,7 +8,6 @@
 
 **Cause.** The earlier version went on deciding with all of its settings, `shadow` among them.
 
-**Fix.** A version that has only been a shadow does not go on once its rule may page. Any other takes the settings that need no past from the new version at once: `shadow`, labels, annotations, `uncertain_for`, `unseen_for` and `resolve_on_partial`.
-The first fix let a shadow go on and page if its limits were unchanged. A tester showed that it then paged for the very noise that a new `where` left out.
+**Fix.** It takes the settings that need no past from the new version at once: `shadow` in both directions, labels, annotations, `uncertain_for`, `unseen_for` and `resolve_on_partial`. A shadow whose limits change in the same edit does not go on at all, or it would page by limits that the operator has just rejected.
 
 **Test.** `an_edit_that_reads_a_new_field_takes_a_rule_out_of_the_shadow_or_into_it_at_once`.

@@ -166,8 +166,8 @@ impl RuleSet {
             if rule.key_with_other_decimals_than(old).is_some() {
                 continue;
             }
-            // A version that has paged nobody must not begin to, for what the new one may leave out.
-            if old.is_shadow && !rule.is_shadow {
+            // A version that has paged nobody must not begin to, by a limit that the same edit takes away.
+            if old.is_shadow && !rule.is_shadow && !rule.has_limits_of(old) {
                 continue;
             }
             let (nth, planned) = planned.get(&rule.name).copied().unwrap_or((outgoing.len() - 1, u64::MAX));
@@ -226,6 +226,15 @@ impl Rule {
             (self.labels, self.annotations) = (incoming.labels.clone(), incoming.annotations.clone());
         }
         self
+    }
+
+    /// Whether it takes as much to fire as under an `old` version.
+    fn has_limits_of(&self, old: &Self) -> bool {
+        let limits = |rule: &Self| {
+            let table = rule.table.as_ref().map(|used| (used.name.clone(), used.limit.clone()));
+            (rule.condition.limit, rule.condition.min_records, rule.for_ms, table)
+        };
+        limits(self) == limits(old)
     }
 
     /// Whether a record may have another key under it than under an `old` version with the same `by`.

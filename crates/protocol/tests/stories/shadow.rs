@@ -124,8 +124,21 @@ fn an_edit_that_reads_a_new_field_takes_a_rule_out_of_the_shadow_or_into_it_at_o
         ));
         fail_from(&mut stage, 15.0, true);
         stage.run_to(18.0);
-        // A version that has only been a shadow may be noisy, and does not go on.
-        assert_eq!(stage.rules().switches().count(), usize::from(after));
+        assert_eq!(stage.rules().switches().count(), 1);
         assert_eq!(spells(&stage), [(0, true, after)]);
     }
+}
+
+/// See journal/bugs/shadow-pages-for-what-the-edit-leaves-out.md.
+#[test]
+#[should_panic(expected = "the noisy version pages")]
+fn a_shadow_that_is_given_a_new_where_as_it_goes_live_does_not_go_on_deciding() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}shadow = true"));
+    fail_from(&mut stage, 5.0, true);
+    stage.run_to(10.0);
+    let fields = KEYED_CONFIG.replace("fields = {", "fields = { kind.type = 'string',");
+    stage.apply_rules(&format!("{fields}{ERRORS}where = 'kind != \"bot\"'"));
+    stage.run_to(13.0);
+    let has_paged = spells(&stage).contains(&(0, true, false));
+    assert!(!has_paged || stage.rules().switches().count() == 0, "the noisy version pages");
 }
