@@ -1,12 +1,13 @@
 //! Opens the archive that `scripts/write-pair-fixture.py` made. One of its two batches is in the checkpoints alone.
 #![cfg(target_os = "linux")]
 
-use safezone_lab::cluster::{Cluster, Node, Spec};
+use safezone_lab::cluster::{Cluster, Node, Spec, wait_until};
 use serde_json::Value;
 
 use super::data::{start_on, story, unpack};
 use super::{answer, assert_keeps};
 use crate::harness::BINARY;
+use crate::pages::chain::PATIENCE;
 use crate::pairs::accept_loss;
 
 const COORDINATOR: Node = Node::Coordinator(0);
@@ -32,9 +33,11 @@ async fn assert_alone_and_whole(cluster: &Cluster, story: &Value, nth: usize) {
         let repeat: Value = sent.await.unwrap().error_for_status().unwrap().json().await.unwrap();
         ["accepted", "tick", "position"].iter().for_each(|name| assert_keeps(&repeat[name], &receipt[name]));
     }
-    let sums = cluster.http().get(format!("{}/v1/sums", cluster.url(MEMBERS[nth]))).send().await.unwrap();
-    let sums = sums.text().await.unwrap();
-    assert!(sums.lines().any(|line| line.contains("total") && line.ends_with(" 150")), "{sums}");
+    let has_both = async || {
+        let sums = cluster.http().get(format!("{}/v1/sums", cluster.url(MEMBERS[nth]))).send().await.ok()?;
+        sums.text().await.ok()?.lines().position(|line| line.contains("total") && line.ends_with(" 150"))
+    };
+    wait_until("its own sum has both batches", PATIENCE, has_both).await.unwrap();
     answer(cluster, "/v1/rules/total", |it| it["status"] == "FIRING" && it["value"] == 150.0).await;
 }
 
