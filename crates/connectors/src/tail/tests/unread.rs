@@ -272,7 +272,7 @@ fn a_log_that_comes_and_is_rotated_during_a_stop_is_read() {
     bench.start().close().unwrap();
     bench.write("new.log.1", "a\n");
     let mut follower = bench.start();
-    bench.drain(&mut follower);
+    assert_eq!(bench.drain(&mut follower), "a");
     bench.write("new.log", "b\n");
     assert_eq!(bench.drain(&mut follower), "a b");
 }
@@ -329,4 +329,20 @@ fn its_own_state_is_no_log() {
     let mut follower = bench.start();
     bench.write("a.log", "a\n");
     assert_eq!([bench.drain(&mut follower), bench.drain(&mut follower)], ["a"; 2]);
+}
+
+/// See journal/bugs/tail-doubles-a-log-that-is-appended-to-its-archive.md.
+#[test]
+#[should_panic(expected = "lines count twice")]
+fn a_log_that_is_appended_to_its_archive_and_emptied_counts_once() {
+    let (mut bench, mut follower) = Bench::having_sent("");
+    for turn in 0..3 {
+        let lines = numbered(100 * turn..100 * (turn + 1));
+        bench.write("log", &lines);
+        bench.drain(&mut follower);
+        bench.write("log-20270110", &lines);
+        bench.cut(0);
+        bench.drain(&mut follower);
+    }
+    assert!(bench.drain(&mut follower).split(' ').count() <= 300, "lines count twice");
 }
