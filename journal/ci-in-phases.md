@@ -15,6 +15,9 @@ They used to have four cores each, on paper, beside simulations that were counte
 | The build, at `opt-level = 2` (55 minutes of processor time) | 380 |
 | Beside it: Clippy, the fuzz targets, the scripts | 173, 80, 38 |
 | The simulated tests | 771 |
+| The tests on the real clock | 519 |
+| Both black-box checks | 153 |
+| In all, with every test passed | 1,830 |
 
 **Wrong guesses.**
 
@@ -48,8 +51,8 @@ The review's other suspects hold a true deadline, or have a sleep with a second 
 
 | Check, on the rules in which a returned site speaks for itself | Runs | Failed |
 |---|--:|--:|
-| `promises.py --short` | 27 | 1 |
-| `week.py --seconds 100` | 4 | 0 |
+| `promises.py --short` | 43 | 1 |
+| `week.py --seconds 100` | 5 | 0 |
 
 A record of seed 1 still has each of the 56 mutations caught that it gives an occasion for.
 
