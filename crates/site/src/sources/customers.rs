@@ -25,7 +25,7 @@ pub struct KeyCounts {
     counts: HashMap<u64, f32>,
 }
 
-/// A hash of the names of a key's fields and of whether series count beside a log, and the ticks over which its counts fade.
+/// A hash of the names of a key's fields, and the ticks over which its counts fade.
 type By = (u64, u64);
 
 fn key_fields(rule: &Rule) -> impl Iterator<Item = usize> {
@@ -33,18 +33,15 @@ fn key_fields(rule: &Rule) -> impl Iterator<Item = usize> {
 }
 
 fn by(rules: &RuleSet, rule: &Rule) -> By {
-    let names = key_fields(rule).fold(rule.can_tell_series().into(), |hash, it| {
-        xxh3_64_with_seed(rules.fields()[it].name.as_bytes(), hash)
-    });
+    let names =
+        key_fields(rule).fold(0, |hash, it| xxh3_64_with_seed(rules.fields()[it].name.as_bytes(), hash));
     (names, rule.shortest_window_ticks().clamp(FADING_TICKS[0], FADING_TICKS[1]))
 }
 
 impl KeyCounts {
     /// Every record that has a key counts, whatever a rule's `where`, since a customer that is well has no errors.
-    /// But the series beside a log are no rivals of its lines, under a rule that is only for those.
     pub fn of(rules: &RuleSet, batch: &Batch) -> Vec<Self> {
-        let counts_for = |rule: &Rule| !batch.is_beside_a_log || rule.can_tell_series();
-        let keyed = rules.rules().iter().filter(|rule| rule.is_keyed() && counts_for(rule));
+        let keyed = rules.rules().iter().filter(|rule| rule.is_keyed());
         let of_rule = |(by, rule): (By, &Rule)| {
             let mut hashes = vec![Some(0); batch.records];
             for field in key_fields(rule) {

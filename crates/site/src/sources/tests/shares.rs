@@ -169,32 +169,3 @@ fn a_dead_scraper_doubts_a_rule_that_names_no_metric_only_at_a_site_with_no_log(
         assert_eq!(rig.is_safe(), has_a_log);
     }
 }
-
-#[test]
-fn series_with_a_customers_label_do_not_hide_whose_log_had_that_customer() {
-    let config = "window = '1m'\nfields.c.type = 'string'\nrule = [{ name = 'r', value = 'count()', by = ['c'], above = 1 }]";
-    let mut rig = Rig::new(config);
-    let send = |rig: &mut Rig, source: &str, customer: &str, records: usize| {
-        let batch = safezone_rules::Batch {
-            records,
-            columns: vec![vec![0; records]],
-            dictionaries: vec![[customer].into_iter().collect()],
-            weights: Vec::new(),
-            is_beside_a_log: source.contains("metric"),
-        };
-        let mut lines = rig.lines(records as u64);
-        lines.keys = KeyCounts::of(&rig.rules, &batch);
-        rig.request(&format!("source={source}&every_ms=1000&from_age_ms=1000"), Some(lines));
-    };
-    let others = |rig: &mut Rig| {
-        send(rig, "large", "other", 100);
-        send(rig, "exporter&metric=requests", "acme", 5);
-    };
-    rig.run(70, |rig| {
-        send(rig, "small", "acme", 5);
-        others(rig);
-    });
-    assert!(rig.is_safe());
-    rig.run(10, others);
-    assert!(!rig.is_safe());
-}
