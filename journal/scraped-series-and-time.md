@@ -11,10 +11,12 @@ The outside review of a8ed07c0 showed that series counted beside a log's lines, 
 | Add a test of `__name__` to every other rule | The field is not always declared, so it is not in the site's log. And declaring it would rename every sum, and restart every wait |
 | **The site marks a scraper's batch if it has a log too** | No sum is renamed, and a site with one kind of input is as it was |
 
-A marked batch still counts for a rule that reads one of its labels, if that field is not required of every record. A rule over a label could only ever work beside a log with such a field, so those rules keep working.
+A marked batch still counts for a rule that reads one of its labels. The first version asked that the label's field be optional, so that a label which the log has too would not count twice.
+A tester of the fixes showed the cost: where one server has a log and another an exporter, `mean(status >= 500)` was SAFE while the second failed. The two sites send the very same input, so we chose the answer that pages, and such a label still counts a request twice.
+That version also judged each sum alone, so `sum(status < 500) / count()` had the series above the line only. Now a rule's sums go together. A `count()` that such a rule shares with another has the series for both.
 The mark is stored as two empty dictionaries, which 0.3.0 reads as none, so the members of a pair can differ in release.
 
-Input with no name is known only by its records. After ten minutes with none, such a site has no log, and its series count for every rule again.
+Input with no name is known only by its records. After five to ten seconds with none, such a site has no log, and its series count for every rule again. With ten minutes, 40 records that were posted by hand blinded a site of exporters for that long.
 
 ## A cached page
 
@@ -38,3 +40,7 @@ For rules that read only weights, equal gains round alike, unless they are of on
 
 Without `--log-metric`, an imported total is still SAFE at a site that has only a log. To that site, a rule that was meant for its log and one that is meant for other sites' exporters are the same text and the same input.
 Only the leader could tell that no site at all reads the rule's metric, and sites do not report their metrics to it. `a_total_is_not_safe_while_only_a_log_arrives` is expected to fail.
+
+## What a tester of these fixes left open
+
+A lone series that is renewed at uneven times lags whenever a period is longer than the one before. And a crossing on a cached page fires only once enough of its gain has been let out.

@@ -1,7 +1,7 @@
 # `scrape` took a failed exporter for up if it still declared its metric
 
-**Fixed.** The outside review of a8ed07c0 found that the right answer needed `--up`. With no flag, `scrape` now believes a gauge such as `nginx_up` while a metric has no series: see `a_gauge_that_says_why_a_metric_is_hidden_is_believed_unasked`.
-That takes no memory of earlier pages and no guess from a size. Its cost is a ticket if an unrelated gauge is the only one, is 0, and no wanted metric has a series yet. An exporter that hides a metric and says nothing still serves the very page of an idle one.
+**Fixed.** The outside review of a8ed07c0 found that the right answer needed `--up`. With no flag, `scrape` now believes a gauge such as `nginx_up` while none of its metrics has a series: see `a_gauge_that_says_why_a_metric_is_hidden_is_believed_unasked`.
+That takes no memory of earlier pages and no guess from a size. The first version believed any lone gauge, and one hidden metric was enough. A tester of the fixes showed that each of those lost a page. An exporter that hides a metric and says nothing still serves the very page of an idle one.
 
 `--up` names any other series that speaks of health. [The connectors](../connectors.md) has the design. What follows is from before that.
 

@@ -125,7 +125,7 @@ pub struct Batch {
     /// How many records each one counts as. It is empty if each counts as one.
     pub weights: Vec<u32>,
     /// Whether its records are scraped series, at a site that has a log too. Both may tell of the same requests, so these count
-    /// only for the sums that read a field which tells the two apart.
+    /// only for the rules that read one of their fields.
     pub is_beside_a_log: bool,
 }
 

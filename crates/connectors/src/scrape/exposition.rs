@@ -1,6 +1,6 @@
 //! The counters of the wanted metrics, from an exporter's page.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::ensure;
 use promql_parser::parser::{Expr, VectorSelector};
@@ -83,19 +83,20 @@ pub fn is_up(text: &str, up: &VectorSelector) -> bool {
 
 /// For a scraper with no `--up`: a gauge by which the exporter says that it is down, and so hides a metric.
 ///
-/// `nginx_up` speaks for the metrics that begin with `nginx_`. Any other, such as `replica_up`, may be about something else, so
-/// it is believed only if the page has none of the wanted series, and no such gauge says otherwise.
+/// `nginx_up` speaks for the metrics that begin with `nginx_`, and `up` for all. It is believed only if none of those has a
+/// series, since one that has may show the very failure. Any other gauge, such as `replica_up`, may be about something else.
 pub fn failure(text: &str, page: &Page) -> Option<String> {
-    let hidden = Vec::from_iter(page.metrics.iter().filter(|(_, series)| series.is_empty()).map(|it| it.0));
-    let mut gauges = BTreeMap::<String, bool>::new();
-    for (name, line) in lines(text).take_while(|_| !hidden.is_empty()) {
-        if name == "up" || name.ends_with("_up") {
-            *gauges.entry(name).or_default() |= sample::parse(line).is_none_or(|it| it.1 != 0.0);
-        }
-    }
-    let own = hidden.iter().filter_map(|metric| Some(format!("{}_up", metric.split_once('_')?.0)));
-    let is_blank = hidden.len() == page.metrics.len() && gauges.values().all(|is_up| !is_up);
-    own.chain(gauges.keys().filter(|_| is_blank).cloned()).find(|name| gauges.get(name) == Some(&false))
+    let hidden = page.metrics.iter().filter(|(_, series)| series.is_empty());
+    let words = hidden.flat_map(|(metric, _)| ["", &metric[..metric.find('_').map_or(0, |at| at + 1)]]);
+    let is_blank = |word: &&str| {
+        page.metrics.iter().all(|(metric, series)| series.is_empty() || !metric.starts_with(*word))
+    };
+    let is_zero = |gauge: &String| {
+        let values =
+            lines(text).filter(|(name, _)| name == gauge).filter_map(|(_, line)| sample::parse(line));
+        values.map(|it| it.1 == 0.0).reduce(|one, other| one && other) == Some(true)
+    };
+    BTreeSet::from_iter(words).into_iter().filter(is_blank).map(|word| format!("{word}up")).find(is_zero)
 }
 
 /// Reads a page, which must have or declare one of the metrics. Of a series that it repeats the first line counts, as in

@@ -131,8 +131,8 @@ pub(crate) struct Graph {
     keys: Vec<u64>,
     places: BTreeMap<Node, NodeId>,
     defaults: Defaults,
-    /// The fields that it reads, as far as they [can tell a series](Field::can_tell_a_series).
-    pub(super) series_fields: BTreeSet<usize>,
+    /// Pairs of a rule's test of which records count, and a node of one of its sums. What is meant for one sum counts for all.
+    pub(super) partners: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Graph {
@@ -141,16 +141,17 @@ impl Graph {
         Filled::new(batch, &self.defaults, batch.is_beside_a_log.then(|| self.meant_for(batch)))
     }
 
-    /// For each node, whether it reads a field that tells the series of a batch from a log's lines.
+    /// For each node, whether it reads a field that the series of a batch have, or belongs to a rule that does.
     fn meant_for(&self, batch: &Batch) -> Vec<bool> {
         let mut is_meant = Vec::<bool>::with_capacity(self.nodes.len());
         for node in &self.nodes {
             is_meant.push(match node {
-                Node::Field(field) | Node::Present(field) | Node::Matches(field, _) => {
-                    self.series_fields.contains(field) && batch.has(*field)
-                }
+                Node::Field(field) | Node::Present(field) | Node::Matches(field, _) => batch.has(*field),
                 _ => node.inputs().any(|input| is_meant[input]),
             });
+        }
+        for &(counted, node) in &self.partners {
+            is_meant[counted] |= is_meant[node];
         }
         is_meant
     }
@@ -158,7 +159,6 @@ impl Graph {
     /// Notes that a node reads this field, and gives the field's key.
     fn read(&mut self, index: usize, field: &Field) -> i128 {
         self.defaults.extend(field.default().map(|default| (index, default.clone())));
-        self.series_fields.extend(field.can_tell_a_series().then_some(index));
         field_key(field)
     }
 
@@ -260,11 +260,11 @@ impl Graph {
     /// Adds the nodes `steps` of another graph, and returns the place here of each, by its place there.
     pub(super) fn import(&mut self, other: &Self, steps: &[NodeId]) -> Vec<NodeId> {
         self.defaults.extend(other.defaults.clone());
-        self.series_fields.extend(&other.series_fields);
         let mut places = vec![0; other.nodes.len()];
         for &id in steps {
             places[id] = self.insert(other.nodes[id].moved(&places), other.keys[id]);
         }
+        self.partners.extend(other.partners.iter().map(|&(counted, node)| (places[counted], places[node])));
         places
     }
 

@@ -26,7 +26,7 @@ impl RuleSet {
 impl Rule {
     /// Whether any series [beside a log](crate::Batch::is_beside_a_log) can count for it.
     pub fn can_tell_series(&self) -> bool {
-        !self.recipe.graph.series_fields.is_empty()
+        !self.fields.is_empty()
     }
 
     /// For each of its sums, whether a record of this metric may add to it.

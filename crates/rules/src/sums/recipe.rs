@@ -37,12 +37,13 @@ impl Recipe {
     }
 
     pub fn new(
-        graph: Graph,
+        mut graph: Graph,
         [counted, counted_if_keyed, wanted]: [Test; 3],
         tallies: Vec<Tally>,
         fields: &[Field],
         by: &[usize],
     ) -> Self {
+        graph.partners.extend(tallies.iter().flat_map(|tally| tally.inputs()).map(|it| (counted.id(), it)));
         let tests = [counted.id(), counted_if_keyed.id()];
         let steps = graph.needed_by(tallies.iter().flat_map(|tally| tally.inputs()).chain(tests));
         let by_keys: Vec<i128> = by.iter().map(|&index| field_key(&fields[index])).collect();

@@ -51,12 +51,14 @@ fn count(settings: &str, is_beside_a_log: bool) -> i128 {
 
 #[test]
 fn beside_a_log_series_count_only_for_the_rules_that_are_meant_for_them() {
-    for of_the_log in ["", "where = 'status >= 500'", "by = ['host']", "by = ['status']"] {
+    for of_the_log in ["", "by = ['host']", "where = \"host == 'unknown'\""] {
         assert_eq!([false, true].map(|it| count(of_the_log, it)), [7, 0], "{of_the_log}");
     }
     for of_series in [
         "where = \"__name__ == 'requests_total' and status >= 500\"",
         "where = 'code >= 500'",
+        "where = 'status >= 500'",
+        "by = ['status']",
         "by = ['__name__', 'host']",
     ] {
         assert_eq!([false, true].map(|it| count(of_series, it)), [7, 7], "{of_series}");
@@ -74,4 +76,12 @@ fn beside_a_log_series_neither_lack_its_fields_nor_stand_in_for_them() {
     assert_eq!(required_and_lacking(of_the_log, true), [(0, 0), (0, 0)]);
     let of_series = format!("{of_the_log}\nwhere = \"__name__ == 'requests_total'\"");
     assert_eq!(required_and_lacking(&of_series, true), [(1, 1), (1, 0)]);
+}
+
+#[test]
+fn beside_a_log_series_count_for_all_the_totals_of_a_formula_or_for_none() {
+    let rules = compile("value = 'sum(status >= 500) / count()'");
+    let mut pane = vec![0; rules.pane_keys().len()];
+    rules.accumulate(&series(true), &mut pane);
+    assert_eq!(pane, [7, 7]);
 }

@@ -6,9 +6,9 @@ use super::{Claim, Sources};
 const STRAY_RECORDS: f64 = 30.0;
 
 impl Sources {
-    /// Whether it has a source that reads no metric, alive or not, or recent input with no name.
+    /// Whether it has a source that reads no metric, alive or not, or input with no name that still comes.
     pub(super) fn has_a_log(&self) -> bool {
-        self.nameless.weights.records() > STRAY_RECORDS
+        self.nameless.weights.records() > STRAY_RECORDS && self.nameless.weights.has_recent_records()
             || self.by_name.values().any(|source| source.metrics.is_empty() && source.weights.is_some())
     }
 

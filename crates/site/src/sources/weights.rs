@@ -169,6 +169,10 @@ impl Weights {
         self.all.window.at(self.covered_ticks)
     }
 
+    pub fn has_recent_records(&self) -> bool {
+        self.all.recent.iter().any(|it| *it > 0)
+    }
+
     pub fn has_records(&self) -> bool {
         self.records() > 0.0
     }

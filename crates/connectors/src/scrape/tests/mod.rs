@@ -403,7 +403,9 @@ fn a_gauge_that_says_why_a_metric_is_hidden_is_believed_unasked() {
     };
     let both = ["nginx_requests_total", "go_runs_total"];
     assert_eq!(failure(&both, "nginx_up 0\nother_up 1\ngo_runs_total 1").unwrap(), "nginx_up");
-    assert_eq!(failure(&["e"], "app_up 0\n# TYPE e counter").unwrap(), "app_up");
+    assert_eq!(failure(&["e"], "up 0\n# TYPE e counter").unwrap(), "up");
+    assert_eq!(failure(&["app_errors"], "replica_up 0\n# TYPE app_errors counter"), None);
+    assert_eq!(failure(&["app_errors", "app_panics"], "app_up 0\napp_errors 9"), None);
     for well in ["nginx_up 1\ngo_runs_total 1", "nginx_backend_up 0\nnginx_requests_total 1"] {
         assert_eq!(failure(&both, well), None, "{well}");
     }

@@ -249,8 +249,7 @@ async fn an_exporter_that_stops_ending_its_last_line_is_still_read() {
 
 #[tokio::test]
 async fn an_exporter_that_says_that_it_is_down_is_believed_with_no_flag() {
-    let (rig, url) =
-        rig(&["app_up 0\n# TYPE r counter\n", "app_up 1\nr 1234510\n", "app_up 1\nr 1234513\n"]).await;
+    let (rig, url) = rig(&["up 0\n# TYPE r counter\n", "up 1\nr 1234510\n", "up 1\nr 1234513\n"]).await;
     run(&args(&url, &[]), 3).await.unwrap();
     assert_eq!(outcome(&rig), (3, 0));
     assert_eq!(rig.lock().unwrap().states, ["down", "up", "up"]);
