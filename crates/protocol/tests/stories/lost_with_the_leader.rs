@@ -1,5 +1,6 @@
 //! A site is lost together with the leader. That neither hides a failure elsewhere, nor pages for a calm value.
 
+use crate::floods::{ERRORS, junk};
 use crate::incidents::told;
 use crate::stage::{KEYED_CONFIG, Stage};
 
@@ -28,16 +29,18 @@ fn lose_site_2_and_the_leader(stage: &mut Stage) {
     stage.cut_off.extend((0..3).map(|coordinator| (2, coordinator)));
 }
 
+/// With so many debts, the store has no room for site 2's last word.
 #[test]
 fn a_customer_that_fails_elsewhere_just_then_is_paged_whatever_the_store_has() {
-    for has_stored_words in [false, true] {
-        let mut stage = Stage::with_config(3, &keyed());
-        stage.keeps_marks = has_stored_words;
-        stage.run_to(30.0);
+    for (debts, offset_ms) in [0, 11_000].into_iter().flat_map(|it| [0, 500, 1_000].map(|ms| (it, ms))) {
+        let mut stage = Stage::keyed(3, ERRORS);
+        stage.keeps_marks = true;
+        (0..debts).for_each(|nth| stage.set(2, &junk(nth, 0), [1, 1]));
+        stage.run(30_000 + offset_ms);
         lose_site_2_and_the_leader(&mut stage);
-        stage.set(0, "acme", [2_000, 1_000]);
+        stage.set(0, "acme", [2_000, 2_000]);
         stage.run(4_000);
-        assert_eq!(told(&stage), ["firing"], "{has_stored_words}");
+        assert_eq!(told(&stage), ["firing"], "{debts} {offset_ms}");
     }
 }
 
@@ -61,4 +64,21 @@ fn a_value_that_the_site_has_only_just_kept_calm_is_not_paged() {
             assert_eq!(told(&stage), [""; 0], "{offset_ms} {has_mirror} {config}");
         }
     }
+}
+
+/// A small site gives the sums of all its keys under such a rule, so even its stored word shows that it lacked this one.
+#[test]
+fn a_customer_that_falls_silent_elsewhere_is_paged_by_a_leader_with_no_mirror() {
+    let mut stage = Stage::with_config(1, &format!("{KEYED_CONFIG}value = 'sum(status)'\nbelow = 1"));
+    stage.keeps_marks = true;
+    stage.customers.iter_mut().for_each(|customers| customers.clear());
+    stage.set(0, "cove", [5, 5]);
+    stage.set(2, "dune", [5, 5]);
+    stage.run_to(30.0);
+    stage.changes.clear();
+    stage.cut_off.insert((2, 0));
+    stage.set(0, "cove", [0, 0]);
+    stage.restore(stage.back_up());
+    stage.run(6_000);
+    assert_eq!(told(&stage), ["firing"]);
 }

@@ -117,19 +117,18 @@ fn a_failing_customer_with_few_records_has_one_page_through_a_long_outage() {
     }
 }
 
-/// Site 2 has too many customers to speak of them all, and acme is none of them.
+/// Site 2 has too many customers to speak of them all, and cove is none of them.
 #[test]
 fn a_restart_of_a_site_that_never_served_a_customer_does_not_withhold_its_page() {
-    let mut stage = staged(&rules("sum(x)", "below = 1")[1], [5, 0, 0]);
-    stage.customers[1..].iter_mut().for_each(|customers| customers.clear());
+    let mut stage = staged(&rules("sum(x)", "below = 1")[1], [5; 3]);
     (0..2_500).for_each(|nth| stage.set(2, &junk(nth, 0), [5, 5]));
-    be_down(&mut stage, 2, [60.0, 61.0], [0, 0]);
-    stage.customers[2].remove("acme");
+    stage.run_to(45.0);
+    stage.set(0, "cove", [5, 5]);
+    be_down(&mut stage, 2, [60.0, 61.0], [1_000, 5]);
     stage.run_to(75.0);
-    stage.changes.clear();
-    set(&mut stage, 0, [0, 0]);
+    stage.set(0, "cove", [0, 0]);
     stage.run(3_000);
-    assert!(stage.has_paged());
+    assert_eq!(told(&stage), ["firing"]);
 }
 
 #[test]

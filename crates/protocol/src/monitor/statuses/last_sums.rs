@@ -309,12 +309,15 @@ impl<P: Prover + ?Sized> Monitor<P> {
         let doubts = entries
             .iter()
             .find_map(|it| if let Entry::Doubts(young, old) = it { Some((young, old)) } else { None });
+        // Under any other rule a word has every key's sums, or says that it has not.
+        let is_lent_on_demand = !may_fire_on_silence(&rule) && rule.condition.key_zones().is_some();
         let recall = |word: &Word, details, tick, is_old: bool| {
             let mut last = word.recall(details, tick, log_of(word.site));
             last.had_whole_past =
                 lengths.is_none() && doubts.is_some_and(|(young, _)| !young.contains(&word.site));
             if is_old || doubts.is_some_and(|(_, old)| old.contains(&word.site)) {
                 last.origin = Origin::Store;
+                last.may_lack_keys |= is_lent_on_demand;
             }
             if let Some(lengths) = lengths { last.stretched_from(lengths, &rule) } else { last }
         };

@@ -61,7 +61,12 @@ impl LedgerProver {
 
     /// In statements.
     pub(super) fn cost_of_last_word(&self, site: SiteId) -> usize {
-        self.book.held_by(site) + self.named.count_of_note()
+        self.book.held_by(site) + if self.was_away_all_term(site) { 0 } else { self.named.count_of_note() }
+    }
+
+    /// Hundreds of such sites may get their words in one takeover, so those do not go through the keys of note.
+    fn was_away_all_term(&self, site: SiteId) -> bool {
+        self.feeds.get(&site).is_some_and(|feed| feed.stated.is_none() && feed.joined_ms == 0)
     }
 
     /// The sums that a site last pushed of a key that now fires on floors, unless its `floor` shows that they have grown or
@@ -145,9 +150,9 @@ impl LedgerProver {
             // It is worth knowing of a key with an alert that the site had no records for it.
             let pushes =
                 |id: &KeyId| stated.terms.pushes_all || self.book.pushers(self.hashing.bucket(*id))(site);
-            let without = self
-                .named
-                .of_note()
+            let is_brief = self.was_away_all_term(site);
+            let of_note = || self.named.of_note().take_while(|_| !is_brief);
+            let without = of_note()
                 // Where silence matters, a word that has all of a site's keys says so.
                 .take_while(|_| !(with_totals && stated.terms.pushes_all))
                 .filter(|id| pushes(id) && self.row_at(site, *id).is_none());
@@ -159,7 +164,7 @@ impl LedgerProver {
             {
                 gaps.note(Caveat::LostInput, through);
             }
-            let all_sites = self.named.of_note().filter_map(|id| {
+            let all_sites = of_note().filter_map(|id| {
                 self.row_at(site, id).filter(|_| self.book.counts(site))?;
                 let tally = self.tally(self.hashing.bucket(id));
                 let key = tally.keys.iter().find(|it| it.id == id && tally.with_floors == 0)?;
