@@ -27,6 +27,19 @@ A site with `min_records` of its own speaks for itself, as before. So under the 
 - A window with an offset can be nearly all hole long after its site is back, and a sliver of it must not be stretched. I first left a site out if it had under a lease, or half, of such a window. `a_true_surge_over_a_past_with_such_a_gap_pages` then lost its page, with 7 s of 20. The bound is now a lease, or a tenth.
 - "Once every site is in sight, FIRING has a page" cannot hold word for word. A healthy site that missed half of the window makes the seen mean too high, and the status FIRING, and its restart must page nobody. What the checker demands is a page once the seen and the stretched value are both across.
 
+## The score
+
+These are fresh seeds from 88300000 with `--sources`: 400 of `--gaps`, 80 of `--rolling` and 80 of `--never-whole`, with 3,295 failures. The generator was patched to draw windows of 30 and 60 s, and a8ed07c0 played the same plans. The new build had both this change and [the mirror's words](words-from-the-mirror.md).
+
+| | False | Missed | Late | Repeated | Early | Stuck |
+|---|--:|--:|--:|--:|--:|--:|
+| a8ed07c0 | 34 | 73 | 47 | 24 | 37 | 64 |
+| 97084c68 | 31 | 69 | 50 | 25 | 29 | 61 |
+
+Of the 69 missed, 30 joined a page that was still open. **So the simulator shows hardly any gain in late and missed pages**, and one more repeat. On 120 other seeds of `--gaps`, false pages fell from 13 to 7 and nothing else moved.
+
+I read eleven of the late and missed ones. Each was beside a site that was unseen or had been back for under a lease, or had joined an open page. The generator seldom leaves every site in sight for long. At least three were new, and came from a stored word that explained a crossing after every coordinator had restarted. One of those was needless, since a low total's word has all of its site's keys, and that has been mended since.
+
 ## What it costs
 
 - A site's word is dropped after a lease if its holes are under a tenth of the shortest window. So a restart of seconds keeps no word under a window of minutes.
@@ -35,3 +48,5 @@ A site with `min_records` of its own speaks for itself, as before. So under the 
 - **A sum that can be negative has no such bound**, since two sites may cancel. So under `mean(latency)`, each pending or recovering key still costs a look at every site with a hole, as it did before. A ledger that noted whether any site has stated a negative sum could skip those too.
 
 None of this was timed.
+
+The files that decide pages have grown from 3,517 lines to about 3,800. Nothing was moved elsewhere to hide that.

@@ -11,7 +11,7 @@ A new leader had only the store's words. Those are up to 10 s old, and there is 
 
 | Option | Result |
 |---|---|
-| Count a stored floor or omission as no word | By itself it swaps the false page for a late one. Kept for a leader with no mirror |
+| Count a stored floor or omission as no word | By itself it swaps the false page for a late one. Kept for a leader with no mirror. An omission still counts under a rule whose sites give all their keys |
 | Take every site's word from the mirror as the term begins | That costs sites times keys at each takeover. Not built |
 | Take a site's word from the mirror when that site is missed or restarts | Chosen |
 | Add each site's tick, log and gaps to the mirror's messages | Not needed. The stream's codec has the last frame's tick and gaps, and the store has the log. So the wire is unchanged |
@@ -29,6 +29,8 @@ The first version let the mirror's word replace the stored one. `still_data lead
 ## What is left
 
 A standby does not know that its mirror is far behind, unless the store has a newer word of the same site. Such a mirror can give the false page that the store's word did.
+
+A site that was away before the takeover gets its word from the mirror too, at the cost of one pass through its own statements. That was not timed with hundreds of such sites.
 
 ## The stored format
 
