@@ -76,9 +76,9 @@ fn a_site_that_returns_well_is_stretched_over_its_hole_and_pages_nobody() {
             .into_iter()
             .zip(0..)
             .for_each(|(it, site)| set(&mut stage, site, it));
-        be_down(&mut stage, 0, [60.0, 160.0], [20_000, 0]);
+        be_down(&mut stage, 0, [60.0, 85.0], [27_500, 0]);
         stage.run(12_000);
-        [1, 2].into_iter().for_each(|site| set(&mut stage, site, [5_000, 950]));
+        [1, 2].into_iter().for_each(|site| set(&mut stage, site, [5_000, 970]));
         stage.run(150_000);
         assert_eq!(told(&stage), [""; 0], "{config}");
     }
@@ -238,5 +238,37 @@ fn a_takeover_just_after_a_return_pages_no_fall_against_the_past() {
         stage.run(5_000);
         assert_eq!(stage.answer_for("acme"), Some("FIRING"));
         assert_eq!(told(&stage), [""; 0], "{delay_ms}");
+    }
+}
+
+/// Its client sends all that it has kept, with no dates. So it has a whole window's records within seconds.
+#[test]
+fn the_backlog_of_a_site_that_returns_well_hides_no_failure_elsewhere() {
+    for config in ["mean(x)", "sum(x) / count()"].into_iter().flat_map(|it| rules(it, "above = 0.05")) {
+        let mut stage = after_an_outage(&config, [[1_000, 0], [1_000, 0]]);
+        set(&mut stage, 0, [1_000, 0]);
+        stage.run(13_000);
+        set(&mut stage, 1, [1_300, 300]);
+        stage.run(3_000);
+        assert_eq!(told(&stage), ["firing"], "{config}");
+    }
+}
+
+/// Only site 0's good records keep the customer calm, and it has had none since its return.
+#[test]
+fn a_site_with_no_records_of_a_customer_yet_keeps_its_word_for_unseen_for() {
+    for config in ["mean(x)", "sum(x) / count()"].into_iter().flat_map(|it| rules(it, "above = 0.05")) {
+        let mut stage = staged(&config, [0; 3]);
+        set(&mut stage, 0, [30_000, 0]);
+        stage.run(12_000);
+        set(&mut stage, 1, [1_000, 200]);
+        be_down(&mut stage, 0, [60.0, 160.0], [0, 0]);
+        stage.gaps[0] = Gaps::from_iter(
+            stage.gaps[0].iter().map(|gap| Gap { from: Stage::tick_ending(0.0) - 3_000, ..gap.clone() }),
+        );
+        stage.run_to(190.0);
+        assert_eq!(told(&stage), [""; 0], "{config}");
+        stage.run_to(284.0);
+        assert_eq!(told(&stage), ["firing"], "{config}");
     }
 }

@@ -72,6 +72,15 @@ impl Values<'_> {
             let is_outvoted =
                 lean == Lean::NotBack && !thin.may && self.say_enough(alert, look, departure, own, had[0]);
             filling.by_word |= !back.must || (keeps.may || left.may) && !is_outvoted;
+            // While its holes are long, a page also opens by its word, and no records do not outweigh that.
+            let lacked =
+                uncovered(holes, &Window::new(rule.span_ticks(), 0), look.tick) * rule.span_ticks() as f64;
+            let ended = holes.iter().map(|it| it.ticks.end).max().unwrap_or(0);
+            let has_none = Truth::size(&Condition { min_records: 0, ..rule.condition.clone() }, own) == 0;
+            filling.by_word |= !matches!(standing, Standing::Open(_))
+                && lacked > 0.99 * LONG * rule.shortest_window_ticks() as f64
+                && (lean == Lean::Across
+                    || has_none && look.tick <= ended.saturating_add(rule.unseen_for_ticks()));
             if back.may && (!keeps.must || is_for_an_end || self.may_lack_word(alert, departure, look)) {
                 let weights = Vec::from_iter(had.iter().map(|part| 1.0 / part.max(f64::MIN_POSITIVE)));
                 filling.stretched.extend((!thin.must).then(|| self.part_of(own, &weights)));

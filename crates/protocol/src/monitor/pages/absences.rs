@@ -74,6 +74,9 @@ pub(in crate::monitor) struct Absent<'a> {
     pub comeback: Comeback,
     /// Whether it is back, and has too little of some window to be stretched.
     pub lacks_a_window: bool,
+    /// Whether its holes are [long](are_long), and whether they closed under `unseen_for` ago.
+    pub has_long_holes: bool,
+    pub is_just_back: bool,
     /// Whether it has been unseen for `unseen_for`.
     pub has_run_out: bool,
     absence: &'a Absence,
@@ -315,6 +318,8 @@ impl Absences {
                 is_draining,
                 is_partly_dark: holes.iter().any(|gap| gap.is_growing && gap.part < Part::WHOLE),
                 comeback,
+                has_long_holes: are_long(rule, &holes, tick),
+                is_just_back: holes.iter().any(|gap| tick < gap.through + rule.unseen_for_ticks()),
                 lacks_a_window: comeback > Comeback::NotYet && lacks_a_window(rule, &holes, tick, self.lease),
                 has_run_out: (is_missing || is_draining) && tick >= absence.since + rule.unseen_for_ticks(),
                 absence,

@@ -135,13 +135,29 @@ impl<'a> Values<'a> {
             || (all.any(|it| it.comeback > Comeback::NotYet && it.word.is_some()) && is_back(Prefer::Words))
     }
 
-    /// Rule 1: whether a site's own sums fill its holes. Once its comeback is complete, its last word counts only for an
-    /// incident that was open as it left.
+    /// Rule 1: whether a site's own sums fill its holes. Once its comeback is complete, its last word counts only while those
+    /// are long, and during an incident only if that was open as it left.
     fn speaks_for_itself(&self, absent: &'a Absent<'a>, track: &Track, prefer: Prefer) -> bool {
-        let word = match absent.comeback {
-            Comeback::NotYet => return false,
-            Comeback::Complete if absent.word.is_none() || !self.has_left_during(absent, track) => None,
-            _ => self.words_of(absent).next(),
+        let word = match (absent.comeback, absent.word) {
+            (Comeback::NotYet, _) => return false,
+            (Comeback::Recent, _) => self.words_of(absent).next(),
+            (Comeback::Complete, None) => None,
+            (Comeback::Complete, Some(last)) if track.incident.is_none() && absent.has_long_holes => {
+                let has_word = self.words_of(absent).next().is_some();
+                let has_none = || {
+                    self.lacks
+                        .part(absent.site, self.key)
+                        .is_some_and(|own| self.rule.condition.count(&own) == 0)
+                };
+                return match prefer {
+                    Prefer::Words => !has_word && last.may_lack_keys,
+                    // A customer that sends in batches may have had no records since.
+                    Prefer::Records => !(has_word && absent.is_just_back && has_none()),
+                };
+            }
+            (Comeback::Complete, _) => {
+                self.words_of(absent).next().filter(|_| self.has_left_during(absent, track))
+            }
         };
         let says_enough = |word| {
             let had = match word {
@@ -153,7 +169,8 @@ impl<'a> Values<'a> {
                 .part(absent.site, self.key)
                 .is_some_and(|own| !say_too_little(self.rule, &own, expected))
         };
-        word.is_none_or(|word| prefer == Prefer::Records && !absent.lacks_a_window && says_enough(word))
+        let may_end = prefer == Prefer::Records && track.incident.is_some() && !absent.lacks_a_window;
+        word.is_none_or(|word| may_end && says_enough(word))
     }
 
     fn filled_as(&self, track: &Track, except: &[SiteId], prefer: Prefer) -> Option<Level> {
@@ -177,7 +194,10 @@ impl<'a> Values<'a> {
 
     /// Whether that is across, and a rule that has only just begun has seen enough to say so. No word lasts for a new incident.
     pub fn is_filled_across(&self, track: &Track, except: &[SiteId]) -> bool {
-        let is_across = self.filled_as(&Track::default(), except, Prefer::Words) == Some(Level::Across);
+        let is_across = |prefer| self.filled_as(&Track::default(), except, prefer) == Some(Level::Across);
+        // A backlog with no dates counts as it arrives, and would dilute a failure elsewhere if it were stretched too.
+        let is_across = is_across(Prefer::Records)
+            || self.returned().any(|it| it.has_long_holes) && is_across(Prefer::Words);
         (is_across || self.goes_on_without_excused(track, except))
             && !self.is_too_young()
             && !self.may_be_tilted(track)
@@ -194,7 +214,7 @@ impl<'a> Values<'a> {
         let speaks = |it: &'a Absent<'a>| self.speaks_for_itself(it, track, prefer);
         let is_stretched = |it: &&'a Absent<'a>| !is_in(except, it) && (speaks(it) || self.is_evened(it));
         self.absent().filter(is_stretched).for_each(|it| self.even_out(&mut sums, it));
-        let kept = self.returned().take_while(|_| track.incident.is_some()).filter(|it| !speaks(it));
+        let kept = self.returned().filter(|it| !speaks(it));
         let kept = Vec::from_iter(kept.flat_map(|it| repeat(it).zip(self.words_of(it))));
         if let Some(young) = self.lacks.young(self.run) {
             let covered = sums.clone();
