@@ -24,12 +24,13 @@ A site with `min_records` of its own speaks for itself, as before. So under the 
 
 ## Wrong guesses
 
+- I first let only the stretched value open a page. A tester found [two regressions](bugs/stretching-a-returned-site-misleads.md) in that within half an hour. The checker had copied the stretch, so it demanded both.
 - A window with an offset can be nearly all hole long after its site is back, and a sliver of it must not be stretched. I first left a site out if it had under a lease, or half, of such a window. `a_true_surge_over_a_past_with_such_a_gap_pages` then lost its page, with 7 s of 20. The bound is now a lease, or a tenth.
 - "Once every site is in sight, FIRING has a page" cannot hold word for word. A healthy site that missed half of the window makes the seen mean too high, and the status FIRING, and its restart must page nobody. What the checker demands is a page once the seen and the stretched value are both across.
 
 ## The score
 
-These are fresh seeds from 88300000 with `--sources`: 400 of `--gaps`, 80 of `--rolling` and 80 of `--never-whole`, with 3,295 failures. The generator was patched to draw windows of 30 and 60 s, and a8ed07c0 played the same plans. The new build had both this change and [the mirror's words](words-from-the-mirror.md).
+These are fresh seeds from 88300000 with `--sources`: 400 of `--gaps`, 80 of `--rolling` and 80 of `--never-whole`, with 3,295 failures. The generator was patched to draw windows of 30 and 60 s, and a8ed07c0 played the same plans. The mend of those regressions came later, and was not scored. The new build had both this change and [the mirror's words](words-from-the-mirror.md).
 
 | | False | Missed | Late | Repeated | Early | Stuck |
 |---|--:|--:|--:|--:|--:|--:|
