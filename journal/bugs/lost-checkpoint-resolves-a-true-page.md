@@ -10,4 +10,4 @@
 
 **Test.** `a_site_that_has_lost_its_checkpoint_is_not_back_and_its_page_goes_on`, with and without a new leader.
 
-**What is left.** It takes a last word. A site that restarted without being missed, without filling and without a hole would leave none. I have seen that only on the stories' stage.
+**What failed.** At first a site had a word only if it was missed or had a hole. A restart can be too quick for either, and the reproduction still failed. A new process whose log is short now leaves one too.

@@ -77,7 +77,7 @@ impl Leader {
             );
             plain.monitor.take_part(
                 site,
-                Part { log: report.log, sample: Arc::new(sample) },
+                Part { log: report.log, incarnation: report.process.incarnation, sample: Arc::new(sample) },
                 floors != Floors::Ignore,
                 hides_loss,
             );

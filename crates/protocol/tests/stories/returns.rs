@@ -178,7 +178,7 @@ fn restarts_of_every_site_hold_back_only_a_crossing_that_their_holes_account_for
 #[test]
 fn a_site_that_has_lost_its_checkpoint_is_not_back_and_its_page_goes_on() {
     for config in rules("sum(x)", "above = 100") {
-        for is_leader_lost_too in [false, true] {
+        for (is_leader_lost_too, down_ms) in [(false, 0), (false, 12_000), (true, 0)] {
             let mut stage = staged(&config.replace("'5m'", "'1h'"), [0; 3]);
             set(&mut stage, 0, [200, 200]);
             stage.run_to(60.0);
@@ -186,13 +186,13 @@ fn a_site_that_has_lost_its_checkpoint_is_not_back_and_its_page_goes_on() {
             if is_leader_lost_too {
                 stage.restore(stage.back_up());
             } else {
-                stage.run(12_000);
+                stage.run(down_ms);
             }
             stage.gaps[0] = Gaps::up_to(Caveat::ShortLog, Stage::tick_ending(0.0));
             set(&mut stage, 0, [6, 6]);
             stage.restart(0);
             stage.run(30_000);
-            assert_eq!(told(&stage), ["firing"], "{is_leader_lost_too} {config}");
+            assert_eq!(told(&stage), ["firing"], "{is_leader_lost_too} {down_ms} {config}");
         }
     }
 }

@@ -73,9 +73,10 @@ impl LastWord {
     }
 
     /// Whether sums with the `new` log and gaps lack something that those with the `old` had. What a log never
-    /// held, no sums have had.
-    pub fn is_outlived(old: (LogId, &Gaps), new: (LogId, &Gaps)) -> bool {
+    /// held, no sums have had, unless the site `has_restarted` without its checkpoint.
+    pub fn is_outlived(old: (LogId, &Gaps), new: (LogId, &Gaps), has_restarted: bool) -> bool {
         old.0 != new.0
+            || (has_restarted && new.1.has(&Caveat::ShortLog) && !old.1.has(&Caveat::ShortLog))
             || (new.1.is_growing() && !old.1.is_growing())
             || new
                 .1

@@ -214,7 +214,7 @@ impl LedgerProver {
                 starting.extend(step.replaces.then_some(*site));
                 let new = (step.log, &step.window.gaps);
                 let is_outlived = old.is_some_and(|it| {
-                    LastWord::is_outlived((it.log, &it.window.gaps), new)
+                    LastWord::is_outlived((it.log, &it.window.gaps), new, step.start.is_some())
                         || (it.window.gaps.trail(it.tick) && may_fire_on_silence(&self.rule))
                         || (step.start.is_some() && scope.lost_through(*site) > feed.lost_through)
                 });

@@ -17,6 +17,8 @@ use crate::{Caveat, Cut, Decision, Gaps, Inputs, LogId, Reason, SiteId, Tick};
 #[derive(Clone, Debug)]
 pub(crate) struct Part {
     pub log: LogId,
+    /// That of the process which sent it.
+    pub incarnation: u64,
     pub sample: Arc<Sample>,
 }
 
@@ -51,7 +53,7 @@ impl CompletedCut {
         assert!(parts.values().all(|part| part.sample.tick == tick), "a cut mixes ticks");
         let sums = parts.values().filter(|part| part.has_sums()).map(|part| &part.sample.sums[..]);
         let total = add_up(condition.dims(), sums);
-        let inputs = parts.iter().map(|(site, Part { log, sample })| {
+        let inputs = parts.iter().map(|(site, Part { log, sample, .. })| {
             (Inputs { site: *site, log: *log, span: sample.span }, sample.gaps.flaw())
         });
         let (source, flaw) = source_of(tick, inputs, scope);

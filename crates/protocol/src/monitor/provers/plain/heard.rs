@@ -40,7 +40,7 @@ impl Newest {
     }
 
     fn word(&self, is_low: bool) -> LastWord {
-        let Part { log, ref sample } = self.part;
+        let Part { log, ref sample, .. } = self.part;
         LastWord {
             tick: sample.tick,
             log,
@@ -111,7 +111,8 @@ impl Heard {
             return;
         }
         let is_outlived = old.is_some_and(|old| {
-            LastWord::is_outlived((old.log, &old.sample.gaps), (part.log, &part.sample.gaps))
+            let has_restarted = old.incarnation != part.incarnation;
+            LastWord::is_outlived((old.log, &old.sample.gaps), (part.log, &part.sample.gaps), has_restarted)
         });
         if self.is_low && old.is_some_and(|old| old.sample.gaps.trail(old.sample.tick)) {
             self.last_words.push((site, self.by_site[&site].word(true)));
