@@ -13,7 +13,7 @@ The outside review of a8ed07c0 showed that series counted beside a log's lines, 
 
 A marked batch still counts for a rule that reads one of its labels. The first version asked that the label's field be optional, so that a label which the log has too would not count twice.
 A tester of the fixes showed the cost: where one server has a log and another an exporter, `mean(status >= 500)` was SAFE while the second failed. The two sites send the very same input, so we chose the answer that pages, and such a label still counts a request twice.
-That version also judged each sum alone, so `sum(status < 500) / count()` had the series above the line only. Now a rule's sums go together. A `count()` that such a rule shares with another has the series for both.
+That version also judged each sum alone, so `sum(status < 500) / count()` had the series above the line only. Now a rule's sums go together, and a field that is optional or has a default counts as one that every series has, so that no series depends on its neighbours in a batch. A `count()` that such a rule shares with another has the series for both.
 The mark is stored as two empty dictionaries, which 0.3.0 reads as none, so the members of a pair can differ in release.
 
 Input with no name is known only by its records. After five to ten seconds with none, such a site has no log, and its series count for every rule again. With ten minutes, 40 records that were posted by hand blinded a site of exporters for that long.
@@ -24,10 +24,10 @@ Take a counter of 100 a second that is renewed every 7 s, under a window of 30 s
 
 | Option | The rule reads |
 |---|---|
-| Count each gain when it is seen, as 0.3.0 did | 93 to 117 |
+| Count each gain when it is seen, as `scrape` does | 93 to 117 |
 | Date each gain back, to the time between its timestamps | 77 to 100, since the newest seconds are not known yet. A rule for low traffic pages falsely |
 | The same, and say that those seconds are not covered | UNCERTAIN for four seconds in seven, and always for an exporter that renews each series at its own time |
-| **Let each gain out over the next 7 s** | 100, up to 7 s late |
+| Let each gain out over the next 7 s | 100, up to 7 s late. Built in 2ebb4924, and [undone](bugs/scrape-ignores-timestamps.md), since it lost pages |
 
 Letting out at once whatever exceeds the last gain would show a rise sooner. But each series would then have a pace of its own, and counters that add up would no longer do so.
 
@@ -43,4 +43,4 @@ Only the leader could tell that no site at all reads the rule's metric, and site
 
 ## What a tester of these fixes left open
 
-A lone series that is renewed at uneven times lags whenever a period is longer than the one before. And a crossing on a cached page fires only once enough of its gain has been let out.
+A site that moves from `tail` to `scrape` has a log until the old source is retired. A rule that names no field does not count the series of that time, so a low total can page falsely.

@@ -17,9 +17,6 @@ pub struct Reading {
     pub sum: Option<f64>,
     /// Each upper bound with the count up to it, in order. The last bound is infinite.
     pub buckets: Vec<(f64, f64)>,
-    /// When the exporter says that it was taken, by its own clock.
-    #[serde(skip)]
-    pub stamp_ms: Option<f64>,
 }
 
 /// What matters of one page.
@@ -77,8 +74,8 @@ pub fn is_up(text: &str, up: &VectorSelector) -> bool {
         |name: &str| up.name.as_ref().map_or(name != "#", |it| it == name || *it == with_underscores(name));
     let named = lines(text).filter(|(name, _)| is_named(name));
     let selected =
-        named.filter_map(|(_, line)| sample::parse(line)).filter(|(labels, ..)| is_selected(labels));
-    selected.map(|(_, value, _)| value > 0.0).reduce(|one, other| one && other) == Some(true)
+        named.filter_map(|(_, line)| sample::parse(line)).filter(|(labels, _)| is_selected(labels));
+    selected.map(|(_, value)| value > 0.0).reduce(|one, other| one && other) == Some(true)
 }
 
 /// For a scraper with no `--up`: a gauge by which the exporter says that it is down, and so hides a metric.
@@ -139,7 +136,7 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
         else {
             continue;
         };
-        let Some((mut labels, value, stamp_ms)) = sample::parse(line) else {
+        let Some((mut labels, value)) = sample::parse(line) else {
             flaw.get_or_insert_with(|| format!("a line of {name} is not in Prometheus's text format"));
             continue;
         };
@@ -163,7 +160,6 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
             labels.entry(NAME.into()).and_modify(|name| *name = with_underscores(name));
         }
         let parts = page.entry(metric).or_default().entry(labels).or_default();
-        parts.stamp_ms = parts.stamp_ms.or(stamp_ms);
         match (bound, part) {
             (Some(bound), _) => parts.buckets.push((bound, usable(value))),
             (_, "_count") => _ = parts.count.get_or_insert(usable(value)),
@@ -196,12 +192,11 @@ struct Parts {
     count: Option<f64>,
     sum: Option<f64>,
     buckets: Vec<(f64, f64)>,
-    stamp_ms: Option<f64>,
 }
 
 impl Parts {
     fn readings(self, labels: Labels) -> impl Iterator<Item = (Labels, Reading)> {
-        let Self { plain, count, sum, mut buckets, stamp_ms } = self;
+        let Self { plain, count, sum, mut buckets } = self;
         buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
         buckets.dedup_by_key(|(bound, _)| *bound);
         if let Some((count, _)) = count.zip(buckets.last().filter(|(bound, _)| bound.is_finite())) {
@@ -213,13 +208,13 @@ impl Parts {
         {
             *last = count;
         }
-        let counter = |count| Reading { count, stamp_ms, ..Reading::default() };
+        let counter = |count| Reading { count, ..Reading::default() };
         let observed = match (buckets.last(), count, sum) {
             (Some(&(_, count)), ..) => {
                 let count = if buckets.iter().any(|(_, count)| count.is_nan()) { f64::NAN } else { count };
-                Some(("_bucket", Reading { count, sum, buckets, stamp_ms }))
+                Some(("_bucket", Reading { count, sum, buckets }))
             }
-            (None, Some(count), _) => Some(("_count", Reading { count, sum, buckets, stamp_ms })),
+            (None, Some(count), _) => Some(("_count", Reading { count, sum, buckets })),
             (None, None, sum) => sum.map(|sum| ("_sum", counter(usable(sum)))),
         };
         plain.map(|count| ("", counter(count))).into_iter().chain(observed).map(move |(part, reading)| {

@@ -7,7 +7,6 @@ mod backlog;
 mod endings;
 mod exposition;
 mod increases;
-mod renewals;
 mod sample;
 mod target;
 #[cfg(test)]
@@ -29,7 +28,6 @@ pub use self::backlog::{Backlog, Cutting};
 use self::endings::Endings;
 pub use self::exposition::{Page, read};
 pub use self::increases::Counters;
-use self::renewals::{Covers, Renewals};
 use self::sample::Labels;
 use self::target::Exporter;
 use crate::clock::{BATCH_MS, Clock, Pace};
@@ -121,14 +119,13 @@ struct State {
     process: Option<u64>,
     /// A state may end before this. The rest is then read from zeros.
     cutting: Cutting,
-    renewals: Renewals,
 }
 
 impl State {
     fn load(path: &Path) -> anyhow::Result<(Option<Self>, File)> {
         let lock = files::lock(&path.with_added_extension("lock"))?;
         let decode =
-            |bytes: Vec<u8>| postcard::from_bytes(&[bytes.strip_prefix(FORMAT)?, &[0; 3]].concat()).ok();
+            |bytes: Vec<u8>| postcard::from_bytes(&[bytes.strip_prefix(FORMAT)?, &[0; 2]].concat()).ok();
         let state = files::read_if_present(path)?.map(decode);
         let state =
             state.map(|it| it.context("it is damaged, or is not `scrape`'s; remove it to start afresh"));
@@ -224,18 +221,13 @@ impl<'a> Scraper<'a> {
         if self.took_ms > usual_ms + HELD_UP_MS {
             return Ok(());
         }
-        let State { counters, renewals, .. } = &mut self.state;
+        let counters = &mut self.state.counters;
         let read_ms = counters.read_ms().unwrap_or(now_ms);
         let was_away = began_ms.saturating_sub(read_ms) > self.shipper.every_ms + BATCH_MS;
         self.shipper.every_ms = self.interval_ms.max(self.took_ms);
-        let (covers, flaw) = (renewals.let_out(&mut page, read_ms, now_ms), page.flaw.take());
-        if covers == Covers::Nothing && counters.read_ms().is_some() {
-            self.complain(flaw.or(was_away.then(|| "the page's timestamps stand still".into())));
-            self.shipper.say(Notice::at(read_ms, Health::Up)).await;
-            return Ok(());
-        }
+        let flaw = page.flaw.take();
         // A reset that is seen at once loses no more than it does in Prometheus, and is no hole.
-        let is_partial = covers == Covers::FromNow || was_away && counters.has_lost(&page);
+        let is_partial = was_away && counters.has_lost(&page);
         let backlog = Backlog { is_partial, ..counters.update(now_ms, page) };
         self.complain(flaw);
         (self.state.backlog, self.state.clock) = (Some(backlog), self.shipper.clock.renewed());

@@ -9,12 +9,10 @@ pub type Labels = BTreeMap<String, String>;
 /// The label that holds a metric's name, as in Prometheus.
 pub const NAME: &str = "__name__";
 const BLANKS: [char; 3] = [' ', '\t', '\r'];
-/// OpenMetrics gives seconds and the text format milliseconds, of which this many had passed by 1973.
-const MAX_SECONDS: f64 = 1e11;
 
-/// The series, the value and any timestamp in milliseconds at the start of `text`. An exemplar is passed over, and a value that
-/// is no number is NaN. A label's value may hold a raw newline, so `text` goes on to the page's end.
-pub fn parse(text: &str) -> Option<(Labels, f64, Option<f64>)> {
+/// The series and the value at the start of `text`. A timestamp and an exemplar are passed over, and a value that is no
+/// number is NaN. A label's value may hold a raw newline, so `text` goes on to the page's end.
+pub fn parse(text: &str) -> Option<(Labels, f64)> {
     let (name, mut rest) = word(text)?;
     let mut labels = Labels::from([(NAME.into(), name)]);
     if let Some(mut inside) = rest.strip_prefix('{') {
@@ -35,10 +33,7 @@ pub fn parse(text: &str) -> Option<(Labels, f64, Option<f64>)> {
         };
     }
     labels.retain(|label, value| !value.is_empty() || label == NAME);
-    let (value, rest) = word(rest)?;
-    let stamp = word(rest).and_then(|it| it.0.parse::<f64>().ok()).filter(|it| it.is_finite());
-    let stamp_ms = stamp.map(|it| if it < MAX_SECONDS { it * 1e3 } else { it });
-    Some((labels, value.parse().unwrap_or(f64::NAN), stamp_ms))
+    Some((labels, word(rest)?.0.parse().unwrap_or(f64::NAN)))
 }
 
 /// A bare or quoted word, and what follows it, both without blanks around them. As in Prometheus, a backslash that

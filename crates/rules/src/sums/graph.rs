@@ -131,6 +131,8 @@ pub(crate) struct Graph {
     keys: Vec<u64>,
     places: BTreeMap<Node, NodeId>,
     defaults: Defaults,
+    /// The fields that it reads and that a series need not have, so that no batch of series is passed over for lack of one.
+    loose_fields: BTreeSet<usize>,
     /// Pairs of a rule's test of which records count, and a node of one of its sums. What is meant for one sum counts for all.
     pub(super) partners: BTreeSet<(NodeId, NodeId)>,
 }
@@ -146,7 +148,9 @@ impl Graph {
         let mut is_meant = Vec::<bool>::with_capacity(self.nodes.len());
         for node in &self.nodes {
             is_meant.push(match node {
-                Node::Field(field) | Node::Present(field) | Node::Matches(field, _) => batch.has(*field),
+                Node::Field(field) | Node::Present(field) | Node::Matches(field, _) => {
+                    self.loose_fields.contains(field) || batch.has(*field)
+                }
                 _ => node.inputs().any(|input| is_meant[input]),
             });
         }
@@ -159,6 +163,7 @@ impl Graph {
     /// Notes that a node reads this field, and gives the field's key.
     fn read(&mut self, index: usize, field: &Field) -> i128 {
         self.defaults.extend(field.default().map(|default| (index, default.clone())));
+        self.loose_fields.extend(field.can_tell_a_series().then_some(index));
         field_key(field)
     }
 
@@ -260,6 +265,7 @@ impl Graph {
     /// Adds the nodes `steps` of another graph, and returns the place here of each, by its place there.
     pub(super) fn import(&mut self, other: &Self, steps: &[NodeId]) -> Vec<NodeId> {
         self.defaults.extend(other.defaults.clone());
+        self.loose_fields.extend(&other.loose_fields);
         let mut places = vec![0; other.nodes.len()];
         for &id in steps {
             places[id] = self.insert(other.nodes[id].moved(&places), other.keys[id]);

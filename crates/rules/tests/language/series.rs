@@ -51,14 +51,13 @@ fn count(settings: &str, is_beside_a_log: bool) -> i128 {
 
 #[test]
 fn beside_a_log_series_count_only_for_the_rules_that_are_meant_for_them() {
-    for of_the_log in ["", "by = ['host']", "where = \"host == 'unknown'\""] {
-        assert_eq!([false, true].map(|it| count(of_the_log, it)), [7, 0], "{of_the_log}");
-    }
+    assert_eq!([false, true].map(|it| count("", it)), [7, 0]);
     for of_series in [
         "where = \"__name__ == 'requests_total' and status >= 500\"",
         "where = 'code >= 500'",
         "where = 'status >= 500'",
         "by = ['status']",
+        "by = ['host']",
         "by = ['__name__', 'host']",
     ] {
         assert_eq!([false, true].map(|it| count(of_series, it)), [7, 7], "{of_series}");

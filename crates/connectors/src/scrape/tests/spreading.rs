@@ -3,7 +3,6 @@
 use serde_json::Value;
 
 use super::{Counters, Cutting, parse, read, weight};
-use crate::scrape::renewals::{Covers, Renewals};
 
 /// The records of each batch, for what some counters gain in 12 s.
 fn spread(gains: &[(&str, u64)]) -> Vec<Vec<Value>> {
@@ -53,56 +52,14 @@ fn with_their_fractions_counters_that_add_up_do_so_in_every_batch() {
     }
 }
 
-/// Reads the page of each of these seconds. Gives what each reading covers, and its weight.
-fn follow(seconds: impl Iterator<Item = u64>, page: impl Fn(u64) -> String) -> Vec<(Covers, u64)> {
-    let (mut counters, mut renewals) = (Counters::default(), Renewals::default());
-    let step = |second: u64| {
-        let (mut page, now_ms) = (read(&page(second), &["r".into()]).unwrap(), 1_000 * second);
-        // As across a restart.
-        renewals = postcard::from_bytes(&postcard::to_stdvec(&renewals).unwrap()).unwrap();
-        match renewals.let_out(&mut page, counters.read_ms().unwrap_or(now_ms), now_ms) {
-            Covers::Nothing => (Covers::Nothing, 0),
-            covers => (covers, counters.update(now_ms, page).increases.iter().map(|it| it.weight).sum()),
-        }
-    };
-    seconds.map(step).collect()
-}
-
-/// A counter of 100 a second, as of this second. The exporter's clock is years behind.
-fn sample(second: u64) -> String {
-    format!("r {} {}\n", 100 * second, 1_500_000_000_000 + 1_000 * second)
-}
-
-fn is_steady(readings: &[(Covers, u64)]) -> bool {
-    readings
-        .iter()
-        .all(|(covers, weight)| *covers == Covers::SinceTheLastReading && weight.abs_diff(100) <= 1)
-}
-
 #[test]
-fn a_page_that_is_renewed_now_and_then_gives_steady_gains_in_either_format() {
-    let open_metrics =
-        |second: u64| format!("r {} {}.0 # {{}} 1\n# EOF\n", 100 * second, 1_500_000_000 + second);
-    for readings in [follow(3..60, |it| sample(it / 7 * 7)), follow(3..60, |it| open_metrics(it / 7 * 7))] {
-        assert_eq!(readings[3..5], [(Covers::Nothing, 0), (Covers::FromNow, 0)]);
-        assert!(is_steady(&readings[5..]), "{readings:?}");
+#[should_panic(expected = "the gain of 7 s counts in one")]
+fn a_gain_takes_as_long_as_its_timestamps_say() {
+    let mut counters = Counters::default();
+    for second in 0..=7_u64 {
+        let page = format!("r {} {}\n", second / 7 * 700, 1_500_000_000_000 + second / 7 * 7_000);
+        let backlog = counters.update(10_000 + 1_000 * second, read(&page, &["r".into()]).unwrap());
+        let is_even = backlog.batches(Cutting::new(0)).all(|(_, lines)| weight(parse(&lines).iter()) <= 200);
+        assert!(is_even, "the gain of 7 s counts in one");
     }
-    assert!(is_steady(&follow(3..60, sample)[1..]), "a page that is always new is not held back");
-}
-
-#[test]
-fn a_cached_page_loses_and_gains_nothing_while_it_is_not_read() {
-    let readings = follow((3..20).chain(40..60), |it| sample(it / 7 * 7));
-    assert!(readings[17].1.abs_diff(2_100) <= 1 && is_steady(&readings[18..]), "{readings:?}");
-}
-
-#[test]
-fn timestamps_that_stand_still_cover_nothing_and_an_older_page_is_no_reset() {
-    let renewed = |second| match second {
-        21..49 => 14 - 7 * (second % 2),
-        _ => second / 7 * 7,
-    };
-    let readings = follow(3..70, |it| sample(renewed(it)));
-    assert!(readings[19..46].iter().all(|it| *it == (Covers::Nothing, 0)), "{readings:?}");
-    assert!(readings[46].1.abs_diff(2_800) <= 1 && is_steady(&readings[47..]), "{readings:?}");
 }
