@@ -28,7 +28,6 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [A large flood puts every calm customer in doubt while it lasts](flood-at-several-sites-doubts-all.md)
 - [After a flood, old customers that begin to fail never fire](flood-elsewhere-hides-old-hosts.md)
 - [A healthy customer paged because a full site had turned its records away](full-site-pages-a-healthy-customer.md)
-- [A gap pages a comparison of two windows](gap-pages-a-comparison-of-windows.md)
 - [HAProxy's lines with long URLs are rejected](haproxy-lines-with-long-urls-are-rejected.md)
 - [Held incidents of many sites stall the leader](held-incidents-of-many-sites-stall-the-leader.md)
 - [A key can be late just after another rule is edited](key-is-late-after-an-edit.md)
@@ -46,9 +45,7 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [After a long outage of the coordinators, a value that crossed meanwhile is UNCERTAIN, and not pending](long-outage-doubts-a-new-wait.md)
 - [A restart on maintenance starts `for` again](maintenance-restarts-a-wait.md)
 - [A rule whose keys change by tens of thousands at once is late, and has no status meanwhile](mass-change-is-slow-to-store.md)
-- [A site on a new disk ends the page of a slight failure](new-disk-ends-a-slight-failure.md)
 - [A site's new disk hides a new key's failure elsewhere](new-disk-hides-a-new-keys-failure.md)
-- [A new site was SAFE over records that its old seed file had not weighed](old-seed-file-weighs-records-otherwise.md)
 - [An outage that begins around a takeover or an edit is not paged while a site is missing](outage-around-a-takeover-is-not-paged.md)
 - [An outage that takes its exporters along pages nobody](outage-with-its-exporters-pages-nobody.md)
 - [A short overload of the sites' paths fed itself](overload-feeds-itself.md)
@@ -66,8 +63,22 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [`tail` sends a log again if an edit has left nothing of its lines](tail-resends-a-rewritten-log.md)
 - [Thousands of sites overload the simulated leader](thousands-of-sites-overload-the-leader.md)
 - [After a flood and two quick edits, a rule is UNCERTAIN for too long](two-edits-prolong-the-doubt-after-a-flood.md)
-- [An upgrade from ff81bee6 pages falsely if a site is away](upgrade-beside-an-absent-site-pages.md)
-- [A site that woke from a pause paged a fall](woken-site-pages-a-fall.md)
+- [A keyed sum resolves without a dead site's part](keyed-sum-resolves-without-a-dead-sites-part.md)
+- [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
+- [A damaged member that died as it got the lead needed `accept-loss`](damaged-member-dies-as-it-gets-the-lead.md)
+- [Epochs repeated after the store and every coordinator's memory were lost](epochs-repeat-after-a-lost-store.md)
+- [Pages that a webhook failed held up their rule's others for a second each](failing-pages-hold-up-their-rules-others.md)
+- [Imported alerts differed from Prometheus in ways that were not listed](import-differs-in-unlisted-ways.md)
+- [A short incident was lost while the service behind Alertmanager failed](lone-alertmanager-loses-a-page-while-its-pager-fails.md)
+- [A site that loses its checkpoint resolves a true page](lost-checkpoint-resolves-a-true-page.md)
+- [A site that had missed an edit of a `path` dropped all its sums of that field](missed-path-edit-drops-the-window.md)
+- [A rule that is restored just after a pair's handover pages two minutes late](new-rule-pages-late-after-a-handover.md)
+- [After both members lost power, a pair could answer 503 until a coordinator led](pair-waits-for-a-leader-after-a-power-cut.md)
+- [A pair with two bad disks lost batches that one of them had](pair-with-two-bad-disks.md)
+- [A site that pauses as the leader dies hides another site's failure](paused-site-hides-a-crossing-at-a-takeover.md)
+- [A shadow rule that is mended and made live in one edit pages for what the edit leaves out](shadow-pages-for-what-the-edit-leaves-out.md)
+- [`tail` doubles a log that is appended to its archive](tail-doubles-a-log-that-is-appended-to-its-archive.md)
+- [A nameless shipper's batch of timeouts looked like a backlog, and Docker's keys had one order](timeouts-of-a-nameless-shipper-are-late.md)
 
 ## Limits
 
@@ -79,8 +90,6 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 ## Fixed
 
 - [A key that crosses during a takeover waits for an absent site](key-that-crosses-in-a-takeover-waits-for-an-absent-site.md)
-- [A keyed sum resolves without a dead site's part](keyed-sum-resolves-without-a-dead-sites-part.md)
-- [An edit resolves the page of a rule whose `offset` reaches beyond the log](edit-resolves-an-offset-rules-page.md)
 - [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
 - [After a restore, a page that had opened since the backup resolved while its failure went on](forgotten-page-resolves-on-a-safe-that-lacks-input.md)
 - [A page names a site that is back, and a resolution speaks of a wait](page-has-stale-words.md)
@@ -770,3 +779,94 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [A withheld page skips its `for`](withheld-page-skips-its-for.md)
 - [A total that was withheld was answered as not across](withheld-total-is-called-not-across.md)
 - [A lone coordinator on a wrong clock named a cut that was days ahead](wrong-clock-dates-a-cut-of-no-site.md)
+- [A gap pages a comparison of two windows](gap-pages-a-comparison-of-windows.md)
+- [A site on a new disk ends the page of a slight failure](new-disk-ends-a-slight-failure.md)
+- [A new site was SAFE over records that its old seed file had not weighed](old-seed-file-weighs-records-otherwise.md)
+- [An upgrade from ff81bee6 pages falsely if a site is away](upgrade-beside-an-absent-site-pages.md)
+- [A site that woke from a pause paged a fall](woken-site-pages-a-fall.md)
+- [With `--pages-ca`, an Alertmanager that takes only P-384 got no page](alertmanager-with-p384-gets-no-page.md)
+- [An assertion of the page machine could stop one leader after another](assertion-of-the-page-machine-stops-every-leader.md)
+- [No alert could be audited after a category had gained a value](audit-fails-after-a-category-gains-a-value.md)
+- [After a lost store, a site that had missed the last edit kept its rules UNCERTAIN](away-sites-edition-passes-for-a-lost-one.md)
+- [A hole that has closed holds pages back, or open, for a whole window](closed-hole-counts-for-a-window.md)
+- [`store confirm` ended an old page before the new one had opened](confirmation-ends-the-old-page-first.md)
+- [A customer joined a storm although its page blamed another site](customer-joins-a-storm-of-another-site.md)
+- [A damaged list of sources forgot a dead one](damaged-list-forgets-a-dead-source.md)
+- [A key that had left put every customer in doubt after a failover, a restart or an edit](departed-key-doubts-every-customer.md)
+- [Two equal counters differed after a gap, and paged](equal-counters-differ-after-a-gap.md)
+- [A failure just after a storm had resolved paged nobody](failure-after-a-resolved-storm-pages-nobody.md)
+- [One falling bucket counted a histogram's whole past again](falling-bucket-recounts-a-histogram.md)
+- [A secured site whose clock stepped past the end of its certificate could not link again](fast-clock-cuts-off-a-secured-site.md)
+- [A fork of a store of 0.2.0 resolved the original's pages](fork-of-an-older-store-resolves-the-originals-pages.md)
+- [A fork took back the original fleet's id, and resolved its page](fork-takes-back-the-originals-id.md)
+- [A member whose disk was full never caught up](full-member-never-catches-up.md)
+- [The guides showed every site a token that can query the fleet](guides-show-sites-the-read-token.md)
+- [Later guides undid earlier ones](guides-undo-one-another.md)
+- [A hung disk stopped a pair whose members stayed ready](hung-disk-is-not-replaced.md)
+- [An imported matcher missed a label with a dot](imported-matcher-misses-a-label-with-a-dot.md)
+- [The black-box judge takes every sum after a trial's end for zero](judge-takes-sums-after-the-end-for-zero.md)
+- [A key was served as SAFE under its old limit while a long round lasted](key-stays-safe-under-its-old-limit.md)
+- [A key with no limit was in doubt, or stayed firing, if its ratio was infinite](key-with-no-limit-is-judged.md)
+- [A customer that only a lagging server served was SAFE, or looked silent](lagging-servers-customer-is-safe-or-silent.md)
+- [A rule that left the shadow paged before it had been judged](leaving-the-shadow-pages-without-a-cut.md)
+- [A rule that left the shadow and read a new field paged nobody for ten minutes](leaving-the-shadow-with-a-new-field-pages-nobody.md)
+- [A token for one table could read the values of any field](limited-token-reads-any-field.md)
+- [A longer window forgot a dropped backlog, and paged for steady traffic](longer-window-forgets-a-dropped-backlog.md)
+- [A store that had lost a table served FIRING by the default limit](lost-table-makes-a-healthy-customer-firing.md)
+- [A namespace's token could not give a shared field a default of its own](namespace-token-cannot-set-its-default.md)
+- [One namespace's field named `time` stopped the dating of every namespace's records](namespace-turns-off-the-fleets-dating.md)
+- [A site on a new disk was SAFE for a second without its dead source](new-disk-is-safe-before-its-sources.md)
+- [A new log id dropped a long window](new-log-id-drops-a-long-window.md)
+- [A withdrawn token worked again at a node that was issued later](new-node-accepts-a-withdrawn-token.md)
+- [An `accept-loss` from long ago gave the lead to a stale member](old-accepted-loss-leads-a-stale-member.md)
+- [One late line doubted a site for 10 s, and one refused body for a window](one-late-line-or-refused-body-doubts-a-site.md)
+- [After one timeout, a webhook got no page of that rule while another rule's pages hung](one-timeout-stops-a-rules-pages.md)
+- [A pair's set did not follow its site](pairs-set-does-not-follow-its-site.md)
+- [A pause of `scrape` during a reading paged for a surge](pause-in-a-reading-pages-for-a-surge.md)
+- [A restore just after a start kept a site that was gone](prompt-restore-keeps-a-site-that-is-gone.md)
+- [A quiet pair's copying stopped when its last segment grew old](quiet-pair-stops-when-its-last-segment-ages.md)
+- [After a reboot, on-call was told that a rule had resolved while a customer still failed](reboot-resolves-a-failing-rule-at-alertmanager.md)
+- [Grouping a firing rule by a label that no site has was not refused](regrouping-ends-a-page-unasked.md)
+- [After the first site was renamed, a table's limits stopped counting](renamed-first-site-loses-a-tables-limits.md)
+- [A renamed site lost the store's list of its sources](renamed-site-forgets-its-sources.md)
+- [A renamed site was admitted again under its old name](renamed-site-is-admitted-under-its-old-name.md)
+- [A receiver's renewed certificate stopped all pages until a restart](renewed-certificate-stops-all-pages.md)
+- [A repeated key at a takeover was called lost input](repeated-key-at-a-takeover-is-called-lost.md)
+- [A reset after an exporter's outage left no hole](reset-after-an-outage-leaves-no-hole.md)
+- [Each restart of a site put off the lag of a dead source](restart-credits-a-dead-source.md)
+- [A restart during a switch took the window from the version that decided](restart-during-a-switch-drops-the-window.md)
+- [After a restore, a webhook is told to close a page that still fires](restore-closes-a-page-that-has-no-successor.md)
+- [A restore dropped the pages that were waiting](restore-drops-waiting-pages.md)
+- [A restore stopped half way if a saved rule had moved to another namespace](restore-fails-after-a-rule-has-moved.md)
+- [Retiring a source could not be repeated, and left no trace](retiring-a-source-cannot-be-repeated.md)
+- [`scrape` ignored timestamps, and paged for steady traffic](scrape-ignores-timestamps.md)
+- [`scrape` was blind for good once a page lost its last newline](scrape-is-blind-without-a-last-newline.md)
+- [Scraped counters counted as requests of the log](scraped-counters-count-as-a-logs-requests.md)
+- [A burst of a server's own messages stalled `tail`](servers-own-messages-stall-tail.md)
+- [The shipped routes woke on-call for the examples' tickets](shipped-routes-page-for-the-examples-tickets.md)
+- [Shippers never caught up with a site that answered in 600 ms](shippers-never-catch-up-with-a-slow-site.md)
+- [A healthy site that is lost with the leader pages a calm value](site-lost-with-the-leader-pages-a-calm-value.md)
+- [One slow request passed for a flush, and a dead `tail` then stayed SAFE](slow-request-passes-for-a-flush.md)
+- [A standby acknowledged batches into a deleted file](standby-acknowledges-into-a-deleted-file.md)
+- [A standby deleted the files that its partner had lost](standby-deletes-what-its-partner-lacks.md)
+- [A standby refused bodies, and nobody was told](standby-hides-refused-bodies.md)
+- [A standby kept a time that had been corrected](standby-keeps-a-corrected-time.md)
+- [A standby with a wrong `--partner` was ready, and refused every batch](standby-with-a-wrong-partner-is-ready.md)
+- [One stray error excused the largest server, and replaced servers halved a dead one's share](stray-error-excuses-the-largest-server.md)
+- [`tail` never read a log that had been renamed, or that began as its sibling did](tail-disowns-a-renamed-or-look-alike-log.md)
+- [`tail` threw its lines away while a proxy answered 400](tail-drops-lines-on-a-proxys-refusal.md)
+- [`tail` ignored the rule file's `time_field`](tail-ignores-time-field.md)
+- [`tail` stopped without sending the lines that were already in its log](tail-leaves-its-last-lines.md)
+- [`tail` stayed on yesterday's file if the date had an unusual place or form](tail-misses-a-date-after-a-letter.md)
+- [`tail` missed a log that came and was rotated while it was down](tail-misses-a-log-that-came-and-was-rotated.md)
+- [`tail` ran past the end of a log that is lengthened ahead of time](tail-runs-past-a-preallocated-log.md)
+- [After a log was emptied, `tail` skipped a worker's buffered lines](tail-skips-a-flush-into-an-emptied-log.md)
+- [`tail` passed over a directory that it could not read, and over all beneath `**`](tail-skips-an-unreadable-directory.md)
+- [`tail` stalled when a thousand logs were rotated together](tail-stalls-when-many-logs-rotate.md)
+- [`tail` took a worker's log for a rotation](tail-takes-a-workers-log-for-a-rotation.md)
+- [A takeover just after an edit read records by the old fields](takeover-after-an-edit-misreads-records.md)
+- [A takeover gave the room of listed keys to a flood](takeover-gives-listed-keys-room-to-a-flood.md)
+- [The test bed stops a pair's member just as its last batch is due](test-bed-stops-a-member-before-the-last-batch.md)
+- [`SafezoneUnconfirmed` named a site of another region](unconfirmed-ticket-names-a-site-of-another-region.md)
+- [After a gap in the history, `watch` printed epochs that went backward](watch-prints-epochs-that-go-backward.md)
+- [A site that has only just returned pages its customers for a fall](word-with-a-hole-pages-a-fall.md)
