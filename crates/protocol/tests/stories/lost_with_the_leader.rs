@@ -82,3 +82,16 @@ fn a_customer_that_falls_silent_elsewhere_is_paged_by_a_leader_with_no_mirror() 
     stage.run(6_000);
     assert_eq!(told(&stage), ["firing"]);
 }
+
+#[test]
+fn a_slight_failure_elsewhere_just_then_is_paged_with_or_without_stored_words() {
+    for has_stored_words in [false, true] {
+        let mut stage = Stage::with_config(3, &keyed());
+        stage.keeps_marks = has_stored_words;
+        stage.run_to(30.0);
+        lose_site_2_and_the_leader(&mut stage);
+        stage.set(0, "acme", [2_000, 1_000]);
+        stage.run(4_000);
+        assert_eq!(told(&stage), ["firing"], "{has_stored_words}");
+    }
+}

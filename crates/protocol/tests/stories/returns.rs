@@ -272,3 +272,21 @@ fn a_site_with_no_records_of_a_customer_yet_keeps_its_word_for_unseen_for() {
         assert_eq!(told(&stage), ["firing"], "{config}");
     }
 }
+
+/// Its traffic has grown since its last word, which looks just like a backlog. See journal/returned-sites.md.
+#[test]
+#[should_panic = "it has paged"]
+fn a_site_that_returns_well_and_busier_after_a_long_hole_pages_nobody() {
+    for config in ["mean(x)", "sum(x) / count()"].into_iter().flat_map(|it| rules(it, "above = 0.05")) {
+        let mut stage = staged(&config, [0; 3]);
+        [[30_000, 0], [5_000, 600], [5_000, 600]]
+            .into_iter()
+            .zip(0..)
+            .for_each(|(it, site)| set(&mut stage, site, it));
+        be_down(&mut stage, 0, [60.0, 160.0], [20_000, 0]);
+        stage.run(12_000);
+        [1, 2].into_iter().for_each(|site| set(&mut stage, site, [5_000, 950]));
+        stage.run(150_000);
+        assert_eq!(told(&stage), [""; 0], "it has paged: {config}");
+    }
+}
