@@ -156,4 +156,4 @@ Older entries use the names that the code had then:
 
 ## Bugs
 
-[bugs/](bugs/README.md) has one file for each: open, fixed, or a limit of what can be known.
+[bugs/](bugs/README.md) has one file for each: open, fixed, or a limit of what can be known. [The fixes after a8ed07c0](fixes-after-a8ed07c0.md) has what they closed, caused and cost.

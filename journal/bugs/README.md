@@ -13,6 +13,7 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 
 ## Open
 
+- [`scrape` ignored timestamps, and paged for steady traffic](scrape-ignores-timestamps.md)
 - [A site that is added blinds low totals](added-site-blinds-low-totals.md)
 - [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
 - [An alert on a metric that is new to `scrape` pages for most of a window](alert-on-a-newly-scraped-metric-pages.md)
@@ -79,6 +80,7 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [A shadow rule that is mended and made live in one edit pages for what the edit leaves out](shadow-pages-for-what-the-edit-leaves-out.md)
 - [`tail` doubles a log that is appended to its archive](tail-doubles-a-log-that-is-appended-to-its-archive.md)
 - [A nameless shipper's batch of timeouts looked like a backlog, and Docker's keys had one order](timeouts-of-a-nameless-shipper-are-late.md)
+- [The wrong pages that are left](wrong-pages-that-are-left.md)
 
 ## Limits
 
@@ -839,7 +841,6 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [A restore dropped the pages that were waiting](restore-drops-waiting-pages.md)
 - [A restore stopped half way if a saved rule had moved to another namespace](restore-fails-after-a-rule-has-moved.md)
 - [Retiring a source could not be repeated, and left no trace](retiring-a-source-cannot-be-repeated.md)
-- [`scrape` ignored timestamps, and paged for steady traffic](scrape-ignores-timestamps.md)
 - [`scrape` was blind for good once a page lost its last newline](scrape-is-blind-without-a-last-newline.md)
 - [Scraped counters counted as requests of the log](scraped-counters-count-as-a-logs-requests.md)
 - [A burst of a server's own messages stalled `tail`](servers-own-messages-stall-tail.md)
@@ -870,3 +871,4 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [`SafezoneUnconfirmed` named a site of another region](unconfirmed-ticket-names-a-site-of-another-region.md)
 - [After a gap in the history, `watch` printed epochs that went backward](watch-prints-epochs-that-go-backward.md)
 - [A site that has only just returned pages its customers for a fall](word-with-a-hole-pages-a-fall.md)
+- [Stretching a returned site hides a failure, or pages a healthy customer](stretching-a-returned-site-misleads.md)
