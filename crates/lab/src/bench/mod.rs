@@ -20,6 +20,7 @@ mod sockets;
 mod table;
 mod timeline;
 mod trial;
+mod upheavals;
 
 use std::sync::Arc;
 
@@ -58,6 +59,11 @@ pub struct Plan {
     pub prometheus: bool,
 }
 
+/// Whether a scenario has faults of its own that need three coordinators.
+pub fn has_upheavals(traffic: &Traffic) -> bool {
+    !upheavals::schedule(traffic).is_empty()
+}
+
 /// Plays a plan from its first tick to its last.
 pub async fn run(mut plan: Plan) -> anyhow::Result<Evidence> {
     anyhow::ensure!(
@@ -65,6 +71,11 @@ pub async fn run(mut plan: Plan) -> anyhow::Result<Evidence> {
         "only the test bed can judge a part of the customers; remove `judge_one_in`"
     );
     let steps = [schedule::outages(&mut plan)?, schedule::schedule(&plan)].concat();
+    let upheavals = upheavals::schedule(&plan.traffic);
+    anyhow::ensure!(
+        steps.is_empty() || upheavals.is_empty(),
+        "this scenario's stretches name faults of their own; leave out --faults and outages"
+    );
     if plan.prometheus {
         prometheus::ensure_comparable(&plan.spec, plan.traffic.rules())?;
     }
@@ -76,9 +87,12 @@ pub async fn run(mut plan: Plan) -> anyhow::Result<Evidence> {
         None
     };
     let mut trial = Trial::over(cluster, Arc::clone(&plan.traffic), plan.format, &[])?;
+    if !upheavals.is_empty() {
+        trial.time_silences();
+    }
     let (start_ms, end_ms) = (trial.time_of(0), trial.time_of(plan.traffic.ticks()));
     let play = async {
-        for step in steps {
+        for step in [steps, upheavals].concat() {
             trial.run_until(start_ms + step.from_ms).await?;
             let active = trial.inject(step.fault).await?;
             trial.run_until(start_ms + step.until_ms).await?;

@@ -100,7 +100,7 @@ pub struct Report {
     pub faults: Vec<(u64, String)>,
     /// The times when a rule was UNCERTAIN.
     pub uncertain: Vec<Spell>,
-    /// The times when no replica answered for one. Only the test bed measures those.
+    /// The times when no replica answered for one. Only the test bed and runs with upheavals measure those.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unanswered: Option<Vec<Spell>>,
     /// What became of the pairs that lost a member.

@@ -15,6 +15,7 @@ use super::clients::{Clients, Seen};
 use super::fault::Fault;
 use super::meter::{Meter, Reading};
 use super::report::{Evidence, Intake};
+use super::silences::Silences;
 use crate::background::Background;
 use crate::cluster::{Cluster, Node, Role, Spec, wait_until};
 use crate::load::{Delivery, Encoder, Feed, Format};
@@ -41,6 +42,8 @@ pub struct Trial {
     configs: Vec<Applied>,
     faults: Vec<FaultSpan>,
     shared: Arc<Shared>,
+    clients: Option<Arc<Clients>>,
+    times_silences: bool,
     tasks: JoinSet<anyhow::Result<()>>,
     stop: CancellationToken,
     load_threads: Background,
@@ -97,6 +100,8 @@ impl Trial {
             shared: Arc::new(shared),
             injected: Vec::new(),
             faults: Vec::new(),
+            clients: None,
+            times_silences: false,
             tasks: JoinSet::new(),
             stop: CancellationToken::new(),
             cluster,
@@ -119,12 +124,21 @@ impl Trial {
         let shared = Arc::clone(&self.shared);
         let clients =
             Clients::new(connect, self.traffic.rules(), 0, move |seen| lock(&shared.seen).push(seen))?;
+        self.clients = Some(Arc::clone(&clients));
         let watching = clients.run(self.stop.clone());
         self.tasks.spawn_on(futures::FutureExt::map(watching, Ok), self.client_thread.handle());
         let metering =
             meter(Arc::clone(&self.shared), coordinators, self.cluster.dialled_ports(), self.stop.clone());
         self.tasks.spawn_on(metering, self.meter_thread.handle());
         Ok(())
+    }
+
+    /// Also polls each rule at each replica, so that the report says for how long it had no answer.
+    pub fn time_silences(&mut self) {
+        let Some(clients) = self.clients.take() else { return };
+        let polling = clients.poll_each(self.stop.clone());
+        self.tasks.spawn_on(futures::FutureExt::map(polling, Ok), self.client_thread.handle());
+        self.times_silences = true;
     }
 
     /// Begins the load of a site. Only one that was added to the cluster later needs this.
@@ -211,7 +225,13 @@ impl Trial {
 
     /// Starts a node again, and goes on metering it.
     pub async fn restart(&mut self, node: Node) -> anyhow::Result<()> {
-        self.cluster.restart(node).await?;
+        self.cluster.spawn(node)?;
+        self.await_answer(node).await
+    }
+
+    /// Waits for a node that has been started again, and goes on metering it.
+    pub(super) async fn await_answer(&mut self, node: Node) -> anyhow::Result<()> {
+        self.cluster.answering(node).await?;
         *lock(&self.shared.pids) = self.cluster.pids();
         Ok(())
     }
@@ -237,6 +257,7 @@ impl Trial {
         let from_ms = self.time_of(self.traffic.fill_ticks()).min(until_ms);
         let in_ms = |ticks: Range<u64>| self.time_of(ticks.start)..self.time_of(ticks.end);
         let stretches = self.traffic.stretches().map(|(name, ticks)| (name.into(), in_ms(ticks))).collect();
+        drop(self.clients);
         let shared = Arc::into_inner(self.shared).context("a task of the trial outlived it")?;
         let (ledger, intake) = shared.sent.into_inner().expect("no holder panics");
         let (sightings, cuts) = Seen::separate(std::mem::take(&mut lock(&shared.seen)));
@@ -252,6 +273,7 @@ impl Trial {
             ..Record::new(sites, coordinators, ledger)
         };
         let readings = std::mem::take(&mut *lock(&shared.readings));
+        let silences = self.times_silences.then(|| Silences::of(&record));
         let injected =
             self.injected.into_iter().map(|(at_ms, fault)| (at_ms, format!("{fault:?}"))).collect();
         Ok((
@@ -261,7 +283,7 @@ impl Trial {
                 readings,
                 injected,
                 stretches,
-                silences: None,
+                silences,
                 member_losses: Vec::new(),
                 prometheus: None,
             },

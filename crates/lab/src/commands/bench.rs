@@ -118,13 +118,15 @@ impl Args {
             faults.push(Faults::Failovers);
         }
         let mut spec = Spec::new(super::product()?, traffic.rules().source(), self.sites);
-        spec.coordinators = self.coordinators.map_or(if faults.is_empty() { 1 } else { 3 }, usize::from);
+        let has_upheavals = bench::has_upheavals(&traffic);
+        let has_faults = has_upheavals || !faults.is_empty();
+        spec.coordinators = self.coordinators.map_or(if has_faults { 3 } else { 1 }, usize::from);
         spec.round_trips.clone_from(&self.rtt);
-        if spec.round_trips.is_empty() && !faults.is_empty() {
+        if spec.round_trips.is_empty() && has_faults {
             spec.round_trips = REGIONS_MS.map(Duration::from_millis).into();
         }
         ensure!(
-            spec.coordinators >= 3 || !faults.contains(&Faults::Failovers),
+            spec.coordinators >= 3 || !(has_upheavals || faults.contains(&Faults::Failovers)),
             "failovers need --coordinators 3"
         );
         if let Some(dir) = &self.dir {

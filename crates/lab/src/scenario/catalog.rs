@@ -18,7 +18,7 @@ pub const SCENARIOS: &[(&str, &str)] = embed!("scenarios":
     "flapping", "blinking", "square-wave", "opposing", "pinned",
     "median", "shallow", "hover-recover", "jump", "jump-one",
     "many-rules", "many-calm", "failover", "failover-hover", "testbed", "testbed-customers", "testbed-failovers",
-    "testbed-calm-again", "testbed-customer-failovers", "target",
+    "testbed-calm-again", "testbed-customer-failovers", "target", "upheavals",
     "customers", "customers-calm", "customers-sparse", "customers-bad-day", "customers-sparse-bad-day", "many-keys"
 );
 const STATISTICS: &[(&str, &str)] =
