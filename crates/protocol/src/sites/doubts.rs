@@ -1,6 +1,7 @@
 //! What stands in the way of SAFE or FIRING for a set of sites.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use safezone_rules::Rule;
 
@@ -31,8 +32,9 @@ pub(crate) struct Doubts {
     /// One site whose sums are not whole, for each rule that has any.
     flaws: BTreeMap<RuleIndex, (SiteId, Caveat)>,
     crowded: BTreeMap<RuleIndex, SiteId>,
-    /// What the present sites have said that their sums do not cover, by rule and site.
-    gaps: BTreeMap<RuleIndex, BTreeMap<SiteId, Gaps>>,
+    /// What the present sites have said that their sums do not cover, by rule and site. Copies share it, since each rule
+    /// may take one in each step.
+    gaps: Arc<BTreeMap<RuleIndex, BTreeMap<SiteId, Gaps>>>,
     /// The last tick of the input that each present site was found to have lost. It may not know that yet.
     losses: Vec<(SiteId, Tick)>,
     /// The last tick of the input that each site was found to have lost, whether or not it is present.
@@ -128,6 +130,7 @@ impl Doubts {
         lost_through: Option<Tick>,
     ) {
         self.losses.extend(lost_through.map(|tick| (site, tick)));
+        let all = Arc::make_mut(&mut self.gaps);
         for &(rule, ref gaps) in reported {
             if gaps.has(&Caveat::TooManyGroups) {
                 self.crowded.entry(rule).or_insert(site);
@@ -140,7 +143,7 @@ impl Doubts {
             }
             let gaps = gaps.of_every_key();
             if !gaps.is_empty() {
-                self.gaps.entry(rule).or_default().insert(site, gaps);
+                all.entry(rule).or_default().insert(site, gaps);
             }
         }
     }

@@ -59,7 +59,9 @@ impl Scope {
         let mut scope = Cow::Borrowed(self);
         for (site, absence) in latecomers.iter().filter_map(|site| self.came_back.get_key_value(site)) {
             let scope = scope.to_mut();
-            scope.present.retain(|other| other != site);
+            if let Ok(place) = scope.present.binary_search(site) {
+                scope.present.remove(place);
+            }
             let Some((since, departure)) = absence.missing else {
                 scope.excluded.insert(scope.excluded.partition_point(|other| other < site), *site);
                 continue;
