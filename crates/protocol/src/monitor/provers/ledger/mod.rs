@@ -165,8 +165,7 @@ pub(crate) struct LedgerProver {
     departures: departures::Departures,
     /// See [`Scope::latecomers`].
     latecomers: Vec<SiteId>,
-    /// The sites that have begun anew, and have yet to be [told](briefing) what the others were asked.
-    unbriefed: BTreeSet<SiteId>,
+    briefing: briefing::Briefing,
     /// How many fresh rounds have closed.
     rounds: u64,
     counts: progress::Counts,
@@ -259,7 +258,7 @@ impl LedgerProver {
             deferral: deferral::Deferral::default(),
             departures: departures::Departures::default(),
             latecomers: Vec::new(),
-            unbriefed: BTreeSet::new(),
+            briefing: briefing::Briefing::default(),
             rounds: 0,
             counts: progress::Counts::default(),
             panel,

@@ -232,7 +232,7 @@ impl LedgerMonitor {
         else {
             if feed.afford_start(now) {
                 prover.start_over(now, site);
-                prover.unbriefed.insert(site);
+                prover.briefing.sites.insert(site);
             }
             return;
         };
