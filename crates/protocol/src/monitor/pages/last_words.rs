@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use safezone_rules::Rule;
 
 use super::comeback::{LONG, say_too_little};
+use crate::message::ledger::Sums;
 use crate::monitor::parts::evidence::compares_windows;
 use crate::monitor::parts::rows::{KeyId, Rows, add_scaled, is_negative, stretch};
-use crate::monitor::parts::{LastWord, Origin};
+use crate::monitor::parts::{LastWord, Origin, SiteSums};
 use crate::sums::{add_up, difference};
 use crate::{Caveat, Gap, Gaps, SiteId, Tick};
 
@@ -40,7 +41,7 @@ impl LastWords {
         if word.origin != Origin::Mirror {
             self.insert(rule, site, word, since);
         } else if self.recalled.get(&site).is_none_or(|stored| stored.tick <= word.tick) {
-            self.add_unasked_keys(site, self.recalled.get(&site), &mut word);
+            self.add_unasked_keys(rule, site, self.recalled.get(&site), &mut word);
             self.recall(site, word);
         }
     }
@@ -105,7 +106,7 @@ impl LastWords {
             return None;
         }
         word.had_whole_past |= old.is_some_and(|it| it.had_whole_past);
-        self.add_unasked_keys(site, old, &mut word);
+        self.add_unasked_keys(rule, site, old, &mut word);
         if word.gaps.is_empty() {
             return Some(word);
         }
@@ -129,10 +130,12 @@ impl LastWords {
             (key, [had(key).map_or(has + has * times, |had| (has + most * had).min(has.max(had)))])
         };
         word.floors = floors.map(fill).collect();
-        let old_sums = old.into_iter().filter(|_| !word.is_of_some_keys).flat_map(|it| it.sums.iter());
-        let only_before = old_sums.filter(|(key, _)| word.sums.get(*key).is_none());
+        let has_none = |key: &&KeyId| {
+            word.sums.rows().get(**key).is_none() && (!word.is_of_some_keys || word.sums.get(**key).is_some())
+        };
+        let only_before = old.into_iter().flat_map(|it| it.sums.rows().keys()).filter(has_none);
         let fill = |(key, own): (KeyId, &[i128])| {
-            let mut sums = own.to_vec();
+            let mut sums = Sums::from_slice(own);
             match old.and_then(|old| old.sums.get(key)) {
                 Some(old) => {
                     let short =
@@ -159,28 +162,34 @@ impl LastWords {
         // With nothing to fill it, a window that is all hole would pass for silence, and one that is mostly hole for a fall.
         let is_blank =
             !word.has_returned && !is_lost && (most >= 1.0 || most > LONG && compares_windows(rule));
-        let says_enough =
-            |(key, _): &(KeyId, _)| !is_blank || old.is_some_and(|it| it.sums.get(*key).is_some());
-        word.may_lack_keys |= !word.sums.iter().all(|it| says_enough(&it));
-        let own = word.sums.iter().filter(says_enough);
-        word.sums = own.chain(only_before.map(|(key, _)| (key, &none[..]))).map(fill).collect();
+        let says_enough = |key: KeyId| !is_blank || old.is_some_and(|it| it.sums.get(key).is_some());
+        let own = word.sums.rows().iter().filter(|(key, _)| says_enough(*key));
+        let rows = own.chain(only_before.map(|key| (*key, &none[..]))).map(fill).collect();
+        let mut asked =
+            word.sums.asked_with(old.filter(|_| !word.is_of_some_keys).map(|it| &it.sums), |_| true);
+        if is_blank {
+            word.may_lack_keys |= !word.sums.keys().all(says_enough);
+            asked = asked.iter().copied().filter(|key| says_enough(*key)).collect();
+        }
+        word.sums = SiteSums::new(rows, asked, none.len());
         Some(word)
     }
 
     /// A site pushes and lends only when it is asked to, so a key that its word leaves out keeps what was last known of it.
-    fn add_unasked_keys(&self, site: SiteId, old: Option<&LastWord>, word: &mut LastWord) {
-        if !word.is_of_some_keys {
+    fn add_unasked_keys(&self, rule: &Rule, site: SiteId, old: Option<&LastWord>, word: &mut LastWord) {
+        let lent = self.lent.get(&site).filter(|(until, _)| word.tick < *until).map(|(_, floors)| floors);
+        if !word.is_of_some_keys || (old.is_none() && lent.is_none()) {
             return;
         }
-        let lent = self.lent.get(&site).filter(|(until, _)| word.tick < *until).map(|(_, floors)| floors);
         let is_lacking =
             |key| word.sums.get(key).is_none() && word.floors.get(key).is_none_or(|it| it[0] < 0.0);
-        let sums = old.iter().flat_map(|it| it.sums.iter());
+        let rows = old.iter().flat_map(|it| it.sums.rows().iter()).filter(|it| is_lacking(it.0));
+        let asked = word.sums.asked_with(old.map(|it| &it.sums), is_lacking);
         let floors = old.map(|it| &it.floors).or(lent).into_iter().flat_map(Rows::iter);
         // It states its debts unasked.
         let floors = floors.filter(|(key, floor)| floor[0] > 0.0 && word.floors.get(*key).is_none());
         (word.sums, word.floors) = (
-            sums.filter(|it| is_lacking(it.0)).chain(word.sums.iter()).collect(),
+            SiteSums::new(rows.chain(word.sums.rows().iter()).collect(), asked, rule.condition.dims()),
             floors.filter(|it| is_lacking(it.0)).chain(word.floors.iter()).collect(),
         );
     }
@@ -206,7 +215,8 @@ impl LastWords {
         self.has_news |= !dropped.is_empty();
         let recalled = std::mem::take(&mut self.recalled);
         let all = recalled.iter().chain(dropped.iter().map(|(site, (word, _))| (site, word)));
-        self.lent.extend(all.map(|(site, word)| (*site, (until, word.floors.clone()))));
+        let lent = |word: &LastWord| word.floors.iter().filter(|(_, floor)| floor[0] > 0.0).collect();
+        self.lent.extend(all.map(|(site, word)| (*site, (until, lent(word)))));
         if !recalled.is_empty() || tick > self.former.1 {
             self.former = (recalled, tick);
         }

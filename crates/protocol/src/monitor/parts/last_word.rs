@@ -1,7 +1,10 @@
 //! What a prover hands over of a site that has left, or whose sums have got a gap.
 
+use std::sync::Arc;
+
 use safezone_rules::Rule;
 
+use super::SiteSums;
 use super::rows::{KeyId, Rows};
 use crate::message::ledger::Hashing;
 use crate::{Caveat, Gaps, LogId, Tick};
@@ -33,7 +36,7 @@ pub(crate) struct LastWord {
     pub had_whole_past: bool,
     /// What those sums already lacked.
     pub gaps: Gaps,
-    pub sums: Rows,
+    pub sums: SiteSums,
     /// Whether the last loss of the site's input had left every window by then. Not stored.
     pub is_past_loss: bool,
     /// Whether the site spoke for itself by then, although it had holes. Not stored.
@@ -54,8 +57,9 @@ pub(crate) struct LastWord {
     pub totals_tick: Tick,
     /// What it had when other sites left before it, if that is known. The totals of their words have that much of it.
     pub earlier: Rows,
-    /// The sums over all sites at hand at its tick, of the keys for which those are known and may have an alert. Not stored.
-    pub all_sites: Rows,
+    /// The sums over all sites at hand at its tick, of the keys for which those are known and may have an alert. Sites that
+    /// leave together share them. Not stored.
+    pub all_sites: Arc<Rows>,
 }
 
 impl LastWord {

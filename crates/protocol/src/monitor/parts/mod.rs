@@ -4,10 +4,12 @@ pub(super) mod alone;
 pub(super) mod evidence;
 mod last_word;
 pub(super) mod rows;
+mod site_sums;
 
 pub use self::evidence::may_fire_on_silence;
 pub(super) use self::last_word::memory_ticks;
 pub(crate) use self::last_word::{LastWord, Origin};
+pub(crate) use self::site_sums::SiteSums;
 use crate::SiteId;
 
 /// The sites that may have left a key's records out for lack of room.

@@ -35,6 +35,11 @@ impl<Number> Rows<Number> {
         self.keys.iter().copied().zip(self.numbers.chunks_exact(dims))
     }
 
+    /// In order.
+    pub fn keys(&self) -> &[KeyId] {
+        &self.keys
+    }
+
     pub fn len(&self) -> usize {
         self.keys.len()
     }
@@ -49,10 +54,16 @@ impl<Number: Copy> Rows<Number> {
 /// The rows must have one length.
 impl<Number: Copy, Row: AsRef<[Number]>> FromIterator<(KeyId, Row)> for Rows<Number> {
     fn from_iter<All: IntoIterator<Item = (KeyId, Row)>>(all: All) -> Self {
-        let mut rows = Vec::from_iter(all);
-        rows.sort_unstable_by_key(|(key, _)| *key);
-        let numbers = rows.iter().flat_map(|(_, row)| row.as_ref()).copied().collect();
-        Self { keys: rows.into_iter().map(|(key, _)| key).collect(), numbers }
+        let (mut keys, mut numbers) = (Vec::new(), Vec::new());
+        for (nth, (key, row)) in all.into_iter().enumerate() {
+            keys.push((key, nth));
+            numbers.extend_from_slice(row.as_ref());
+        }
+        // It merges runs that are in order already.
+        keys.sort_by_key(|(key, _)| *key);
+        let (dims, mut sorted) = (numbers.len() / keys.len().max(1), Vec::with_capacity(numbers.len()));
+        keys.iter().for_each(|(_, nth)| sorted.extend_from_slice(&numbers[nth * dims..][..dims]));
+        Self { keys: keys.iter().map(|(key, _)| *key).collect(), numbers: sorted }
     }
 }
 

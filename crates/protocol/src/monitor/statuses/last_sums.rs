@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Monitor, Prover};
 use crate::monitor::parts::rows::{Rows, add_scaled};
-use crate::monitor::parts::{LastWord, Origin, may_fire_on_silence};
+use crate::monitor::parts::{LastWord, Origin, SiteSums, may_fire_on_silence};
 use crate::monitor::scope::Scope;
 use crate::store::generation::scope_digest;
 use crate::timing::ABSENCE_TICKS;
@@ -108,7 +108,7 @@ impl Word {
         let (age, totals_after) = (tick.since(word.tick), word.totals_tick.since(word.tick));
         let LastWord { sums, totals, may_lack_keys, floors, earlier, .. } = word.clone();
         (
-            Self { site, age, sums, totals, totals_after, may_lack_keys },
+            Self { site, age, sums: sums.iter().collect(), totals, totals_after, may_lack_keys },
             Details { floors, with_refused: None, earlier },
         )
     }
@@ -121,7 +121,7 @@ impl Word {
         LastWord {
             tick,
             log,
-            sums,
+            sums: sums.into(),
             totals,
             totals_tick,
             may_lack_keys,
@@ -145,7 +145,7 @@ impl LastWord {
         };
         let least = times().fold(f64::INFINITY, f64::min);
         Self {
-            sums: stretch(&self.sums),
+            sums: SiteSums::new(stretch(self.sums.rows()), self.sums.asked().clone(), lengths.len()),
             totals: stretch(&self.totals),
             earlier: stretch(&self.earlier),
             floors: self.floors.map(|floor| [floor[0] * least]),
@@ -356,7 +356,7 @@ mod tests {
     #[test]
     fn a_full_store_keeps_the_absent_sites_and_the_small_rules() {
         let word = |keys: u64| {
-            let sums = (0..keys).map(|key| (!key, [1])).collect();
+            let sums = Rows::from_iter((0..keys).map(|key| (!key, [1]))).into();
             Word::of(SiteId(0), &LastWord { sums, ..LastWord::default() }, Tick(0))
         };
         let at_hand = |keys| vec![Entry::AtHand(Tick(0), vec![word(keys)])];

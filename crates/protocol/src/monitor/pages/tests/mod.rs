@@ -166,7 +166,7 @@ impl Search {
                 let [sums, totals] = [sums, seen_before].map(|row| Rows::from_iter([(0, row)]));
                 let word = LastWord {
                     tick: node.tick,
-                    sums,
+                    sums: sums.into(),
                     totals,
                     totals_tick: node.tick + 1,
                     ..LastWord::default()

@@ -203,7 +203,7 @@ pub(crate) struct LedgerProver {
     /// The sites that were present when those were made.
     answered_with: Vec<SiteId>,
     at_hand: AtHand,
-    last_words: Vec<(SiteId, LastWord)>,
+    taken_down: last_words::TakenDown,
     /// The sites whose last words have yet to be taken down.
     leaving: VecDeque<SiteId>,
     left_out: LeftOut,
@@ -232,7 +232,7 @@ impl LedgerProver {
     pub fn new(subject: &Subject, schedule: Schedule, session: u64, scope: &Scope, bounds: Bounds) -> Self {
         let rule = subject.names.rule().clone();
         let hashing = Self::hashing_in(&scope.fleet, bounds);
-        let (feeds, panel, open, notable, pushed, news, answered, at_hand, last_words, left_out) =
+        let (feeds, panel, open, notable, pushed, news, answered, at_hand, taken_down, left_out) =
             Default::default();
         Self {
             // A floor cannot be under a limit that goes by a name which the leader does not know.
@@ -280,7 +280,7 @@ impl LedgerProver {
             answered,
             answered_with: Vec::new(),
             at_hand,
-            last_words,
+            taken_down,
             leaving: VecDeque::new(),
             left_out,
             inbox: inbox::Inbox::new(bounds.inbox_bytes),
@@ -421,6 +421,7 @@ impl Prover for LedgerProver {
         self.feeds.settle(self.tick);
         self.find_latecomers(now, scope);
         let round = self.go_on(now, &scope.without(&self.latecomers), keys)?;
+        self.taken_down.sites.retain(|site| !self.panel.has(*site));
         self.named.note_told(round.findings.iter().map(|(slot, _)| *slot));
         Some(Round { latecomers: self.latecomers.clone(), ..round })
     }
@@ -536,7 +537,7 @@ impl Prover for LedgerProver {
     }
 
     fn take_last_words(&mut self) -> Vec<(SiteId, LastWord)> {
-        std::mem::take(&mut self.last_words)
+        std::mem::take(&mut self.taken_down.words)
     }
 
     fn newest_words(&self, rows: usize) -> Vec<(SiteId, LastWord)> {

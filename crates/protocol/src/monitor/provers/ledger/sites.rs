@@ -173,6 +173,7 @@ impl LedgerProver {
             self.seats.remove(*site);
             self.feeds.remove(site);
             self.inbox.forget(*site);
+            self.taken_down.sites.remove(site);
             self.news.has_other_sites = true;
             if let Phase::Directing(attempt, _) = self.phase {
                 self.phase = Phase::Gathering(attempt);
@@ -244,6 +245,7 @@ impl LedgerProver {
                     feed.lost_through = scope.lost_through(site);
                 }
                 let changes = feed.take_step();
+                self.taken_down.sites.remove(&site);
                 Some((site, feed.stated.as_ref().is_some_and(|it| it.terms.pushes_all), changes))
             }));
             self.book.state_all(&Vec::from_iter(taken.iter().map(|(site, all, it)| (*site, *all, &it[..]))));

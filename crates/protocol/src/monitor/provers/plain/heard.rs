@@ -8,6 +8,7 @@ use safezone_zones::Finding;
 use super::{CompletedCut, KEY_ID, Part};
 use crate::monitor::parts::LastWord;
 use crate::monitor::parts::evidence::fires_on_silence;
+use crate::monitor::parts::rows::Rows;
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::prover::Parts;
 use crate::sums::{add_up, difference};
@@ -45,9 +46,9 @@ impl Newest {
             tick: sample.tick,
             log,
             gaps: sample.gaps.clone(),
-            sums: [(KEY_ID, &sample.sums)].into_iter().collect(),
+            sums: Rows::from_iter([(KEY_ID, &sample.sums)]).into(),
             totals: is_low.then_some((KEY_ID, &self.total)).into_iter().collect(),
-            all_sites: [(KEY_ID, &self.all_sites)].into_iter().collect(),
+            all_sites: Rows::from_iter([(KEY_ID, &self.all_sites)]).into(),
             earlier: self.earlier.iter().map(|it| (KEY_ID, &it.sample.sums)).collect(),
             totals_tick: self.totals_tick,
             ..LastWord::default()
