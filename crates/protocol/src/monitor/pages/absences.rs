@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use itertools::izip;
+use itertools::{Itertools, izip};
 use safezone_rules::{Rule, Window};
 
 use super::comeback::{Comeback, are_long, lacks_a_window};
 use super::last_words::LastWords;
+use super::ranges::Ranges;
 use crate::message::ledger::Sums;
 use crate::monitor::parts::alone::{Alone, CountOver};
 use crate::monitor::parts::evidence::fires_on_silence;
@@ -148,8 +149,10 @@ pub(in crate::monitor) struct Lacks<'a> {
     pub sites: Vec<Absent<'a>>,
     /// The same for those whose comeback is complete. They are apart, since most keys need no look at them.
     pub returned: Vec<Absent<'a>>,
-    /// The most that their holes, stretched, add to any of their sums, as a part of that sum.
-    pub most_stretch: f64,
+    /// The places of those of its `sites` that a status allows for.
+    pub(super) for_status: Vec<usize>,
+    /// Those of the keys whose filled values may be needed.
+    pub ranges: Ranges,
     /// Whether it has no site, all have run out, and others of the fleet are heard. Its windows are then empty.
     pub are_all_dead: bool,
     /// That of the last absence to begin.
@@ -175,6 +178,11 @@ type PartOf<'a> = dyn Fn(SiteId, KeyId) -> Option<Sums> + Sync + 'a;
 impl<'a> Lacks<'a> {
     pub fn get(&self, site: SiteId) -> Option<&Absent<'a>> {
         self.sites.binary_search_by_key(&site, |it| it.site).ok().map(|nth| &self.sites[nth])
+    }
+
+    /// Its `sites`, and those that have returned.
+    pub fn all(&self) -> impl Iterator<Item = &Absent<'a>> {
+        self.sites.iter().chain(&self.returned)
     }
 
     pub fn is_at_hand(&self, site: SiteId) -> bool {
@@ -212,6 +220,11 @@ impl Absences {
         self.judged_without = old.judged_without.under(rule);
         self.by_site = old.by_site.iter().map(|(site, it)| (*site, self.begin(rule, *site, *it))).collect();
         self.by_site.values_mut().for_each(|absence| absence.is_of_another_rule |= !opens_alike);
+    }
+
+    /// About how many sites are missing, or have a last word.
+    pub fn with_words(&self) -> usize {
+        self.words.iter().count().max(self.by_site.values().filter(|it| it.lack == Lack::All).count())
     }
 
     /// Numbers an absence that is new to this monitor.
@@ -330,7 +343,6 @@ impl Absences {
         };
         let (returned, sites): (Vec<_>, Vec<_>) =
             self.by_site.iter().filter_map(absent).partition(|it| it.comeback == Comeback::Complete);
-        let uncovered = returned.iter().flat_map(|it| it.weights(Run::Page, false));
         let is_dead = |site: &SiteId| {
             self.by_site.get(site).is_some_and(|it| tick >= it.since + rule.unseen_for_ticks())
         };
@@ -346,7 +358,8 @@ impl Absences {
             has_more_for_pages: !rule.is_incoming
                 && (sites.iter().chain(&returned))
                     .any(|it| it.is_excused || it.is_draining || it.weights[0][0] != it.weights[0][1]),
-            most_stretch: uncovered.map(|part| part / (1.0 - part)).fold(0.0, f64::max),
+            for_status: sites.iter().positions(|it| it.counts_in(Run::Status)).collect(),
+            ranges: Ranges::default(),
             sites,
             returned,
             are_all_dead: at_hand.is_empty()

@@ -9,6 +9,7 @@
 //! | [`last_words`] | what each site last said | |
 //! | [`absences`] | which sites a round lacks, since when, and how much of them | 8 |
 //! | [`comeback`] | when a site with holes speaks for itself again | 1 |
+//! | [`ranges`] | how far a key's filled value can be from its seen value | 1 |
 //! | [`values`] | one key's seen and filled values | 1, 4 |
 //! | [`machine`] | one alert's next state | 2, 3, 5, 6, 7, 9 |
 //!
@@ -19,6 +20,7 @@ mod absences;
 mod comeback;
 mod last_words;
 mod machine;
+mod ranges;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -26,4 +28,5 @@ mod values;
 pub(super) use self::absences::{Absences, Lacks, Run};
 pub(super) use self::comeback::Comeback;
 pub(super) use self::machine::{Evidence, Found, Grade, Sides, Waits, next};
+pub(super) use self::ranges::Ranges;
 pub(super) use self::values::{Level, Onset, Values, Word};

@@ -1,15 +1,17 @@
 //! One key's seen value at one round, and its value with the last words of the sites that the round lacks.
 
+use std::borrow::Cow;
 use std::cell::{LazyCell, OnceCell};
 use std::iter::repeat;
 
-use itertools::{Itertools, izip};
+use itertools::{Either, Itertools, izip};
 use safezone_rules::Rule;
-use safezone_zones::{Finding, Limit, Undefined};
+use safezone_zones::{Finding, KeyZones, Limit, Undefined};
 
 use super::absences::{Absent, Lacks, Run};
 use super::comeback::{Comeback, say_too_little};
 use super::machine::first_opened;
+use super::ranges::Zones;
 use crate::message::Goal;
 use crate::monitor::parts::Crowded;
 use crate::monitor::parts::alone::{Total, recount};
@@ -162,7 +164,7 @@ impl<'a> Values<'a> {
         let says_enough = |word| {
             let had = match word {
                 Word::Sums(sums) => self.rule.condition.count(sums) as f64,
-                Word::Floor(floor) => self.rule.condition.key_zones().map_or(0.0, |it| -floor / it.unit()),
+                Word::Floor(floor) => self.zones().of_limit.as_ref().map_or(0.0, |it| -floor / it.unit()),
             };
             let expected = had * (1.0 - absent.weights(self.run, false)[0]);
             self.lacks
@@ -174,17 +176,16 @@ impl<'a> Values<'a> {
     }
 
     fn filled_as(&self, track: &Track, except: &[SiteId], prefer: Prefer) -> Option<Level> {
+        if let Some(level) = except.is_empty().then(|| self.level_of_range(track)).flatten() {
+            return Some(level);
+        }
         let Some((sums, floors)) = self.fill(track, except, prefer) else { return Some(Level::Back) };
         let level = self.level(&sums, track);
         let [debts, credits] =
             [-1.0, 1.0].map(|sign| floors.iter().map(|it| (sign * it).max(0.0)).sum::<f64>());
-        let is_covered = || {
-            let zones = self.rule.condition.key_zones();
-            zones.is_some_and(|it| it.calm(1.0, &sums) * it.unit() + credits * it.harmless_record() >= 0.0)
-        };
-        let is_in_debt = || {
-            Goal::limit_for(self.rule, true).default_zone().is_some_and(|it| it.margin(1.0, &sums) < debts)
-        };
+        let is_covered =
+            || self.zones().of_limit.as_ref().is_some_and(|it| covers(it, it.calm(1.0, &sums), credits));
+        let is_in_debt = || self.zones().of_recovery.as_ref().is_some_and(|it| it.margin(1.0, &sums) < debts);
         match level {
             Some(Level::Across) if credits > 0.0 && is_covered() => Some(Level::Between),
             Some(Level::Back) if debts > 0.0 && is_in_debt() => Some(Level::Between),
@@ -243,9 +244,7 @@ impl<'a> Values<'a> {
             is_known |= most > 0.0;
         }
         let mut sums = total.into_sums();
-        if !floors.is_empty() || !self.is_beyond_stretching(&sums, track) {
-            self.returned().filter(is_stretched).for_each(|it| self.even_out(&mut sums, it));
-        }
+        self.returned().filter(is_stretched).for_each(|it| self.even_out(&mut sums, it));
         is_known.then_some((sums, floors))
     }
 
@@ -276,32 +275,33 @@ impl<'a> Values<'a> {
         }
     }
 
-    /// Whether some sums keep their level whatever the returned sites have of them, which spares a look at each after a restart
-    /// of many. No site has more of a count than all have. Margins are concave, so the corners of a simplex around that suffice.
-    fn is_beyond_stretching(&self, sums: &[i128], track: &Track) -> bool {
-        let (condition, dims) = (&self.rule.condition, sums.len());
-        let are_counts = self.rule.only_counts() || condition.statistic.counted_dims() == dims;
-        if self.returned().nth(dims).is_none() || !are_counts || self.lacks.most_stretch >= 1.0 {
-            return false;
-        }
-        let corner = |nth: usize| {
-            let (mut corner, times) = (sums.to_vec(), self.lacks.most_stretch * dims as f64);
-            add_scaled(
-                self.rule,
-                &mut corner,
-                self.sums,
-                (0..dims).map(|it| if it == nth { times } else { 0.0 }),
-            );
-            corner
+    /// The level of the filled value, if all of its range is across or all is back. That spares a look at each site.
+    fn level_of_range(&self, track: &Track) -> Option<Level> {
+        let has_range = self.is_known && self.run != Run::Whole && self.lacks.young(self.run).is_none();
+        let range = self.lacks.ranges.of(self.key, self.sums).filter(|_| has_range)?;
+        let (level, zones) = (self.level(&range.low, track)?, self.zones());
+        let is_everywhere = match level {
+            Level::Across => {
+                let zones = zones.of_limit.as_ref()?;
+                let is_across = match self.sums.len() {
+                    1 => self.level(&range.high, track) == Some(level),
+                    _ => range.least(|sums| zones.firing(1.0, sums)) > 0.0,
+                };
+                let may_be_covered =
+                    || covers(zones, range.most(|sums| zones.calm(1.0, sums)), range.credits);
+                is_across && !(range.credits > 0.0 && may_be_covered())
+            }
+            Level::Back => {
+                let zone = zones.of_recovery.as_ref()?;
+                range.least(|sums| zone.margin(1.0, sums)) >= range.debts
+            }
+            Level::Between => false,
         };
-        let (level, mut corners) = (self.level(sums, track), (0..dims).map(corner).chain([sums.to_vec()]));
-        let zones = Goal::limit_for(self.rule, level == Some(Level::Back)).key_zones();
-        zones.is_some_and(|zones| match level {
-            Some(Level::Back) => corners.all(|it| zones.calm(1.0, &it) >= 0.0),
-            Some(Level::Across) if dims == 1 => corners.all(|it| self.level(&it, track) == level),
-            Some(Level::Across) => corners.all(|it| zones.firing(1.0, &it) > 0.0),
-            _ => false,
-        })
+        is_everywhere.then_some(level)
+    }
+
+    fn zones(&self) -> Cow<'a, Zones> {
+        self.lacks.ranges.zones(self.rule)
     }
 
     /// Whether the sites that lack nothing now had half of a total as this one left, and have lost half of that since.
@@ -394,6 +394,11 @@ impl<'a> Values<'a> {
     }
 }
 
+/// Whether so many harmless records make up for a `calm` margin.
+fn covers(zones: &KeyZones, calm: f64, credits: f64) -> bool {
+    calm * zones.unit() + credits * zones.harmless_record() >= 0.0
+}
+
 fn is_in(sites: &[SiteId], absent: &Absent<'_>) -> bool {
     sites.binary_search(&absent.site).is_ok()
 }
@@ -407,8 +412,12 @@ type Others = (Vec<i128>, Vec<(Tick, Vec<i128>)>);
 /// The sites that it lacks.
 impl<'a> Values<'a> {
     fn absent(&self) -> impl Iterator<Item = &'a Absent<'a>> + use<'a> {
-        let run = self.run;
-        self.lacks.sites.iter().filter(move |it| it.counts_in(run))
+        let Lacks { sites, for_status, .. } = self.lacks;
+        match self.run {
+            Run::Page => Either::Left(sites.iter()),
+            Run::Status => Either::Right(for_status.iter().map(move |nth| &sites[*nth])),
+            Run::Whole => Either::Left([].iter()),
+        }
     }
 
     fn returned(&self) -> impl Iterator<Item = &'a Absent<'a>> + use<'a> {

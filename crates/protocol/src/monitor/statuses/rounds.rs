@@ -8,12 +8,12 @@ use itertools::Itertools;
 use safezone_rules::Rule;
 
 use super::past::Unjudged;
-use super::prover::{Round, Source};
-use super::slices::StepWork;
+use super::prover::{Finding, Round, Source};
+use super::slices::{Filling, StepWork};
 use super::watch::Basis;
 use super::watches::Mark;
 use super::{Cover, Monitor, Prover, lacks_sums};
-use crate::monitor::pages::Comeback;
+use crate::monitor::pages::{Comeback, Ranges};
 use crate::monitor::parts::LastWord;
 use crate::monitor::scope::Scope;
 use crate::timing::PROMISE_MS;
@@ -234,6 +234,16 @@ impl<P: Prover + ?Sized> Monitor<P> {
             if !keys.has_alert(*slot) {
                 keys.rules.note(*slot, prover.key(*slot));
             }
+        }
+        // The one key of any other rule may as well look at each site.
+        if rule.is_keyed() && lacks.all().next().is_some() {
+            let wanted = round.findings.iter().filter_map(|(slot, finding)| match finding {
+                Finding::Exact(sums, _) if Filling::of(keys, *slot, sums) > Filling::None => {
+                    Some((prover.id_of(*slot), &sums[..]))
+                }
+                _ => None,
+            });
+            lacks.ranges = Ranges::new(rule, &lacks, &Vec::from_iter(wanted), |_| None);
         }
         keys.take(round, basis, &lacks, &*prover);
     }

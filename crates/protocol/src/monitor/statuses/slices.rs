@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::vec;
 
 use safezone_rules::table::Limits;
+use safezone_zones::Side;
 
 use super::prover::{Finding, Round, Slot};
 use super::publishing::Publishing;
 use super::seeds::Seeds;
 use super::watch::Basis;
-use super::{Changes, KEY_COST, Monitor, Prover};
+use super::{Changes, KEY_COST, Keys, Monitor, Prover};
 use crate::monitor::scope::Scope;
 use crate::store::{Alerts, Inheritance};
 use crate::{AlertId, Now};
@@ -22,6 +23,32 @@ const LEAST_PART: usize = 64;
 
 /// Looking for a key's sums at this many sites, which are away or hold its incident, takes as long as a look at the key.
 const SITES_PER_LOOK: usize = 4;
+
+/// To find a key's [range](crate::monitor::pages::Ranges) over this many last words does too.
+const WORDS_PER_LOOK: usize = 64;
+
+/// What a key's sums are likely to need of the sites that their round lacks. It decides nothing but what is worked out ahead.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Filling {
+    /// It stays calm, or its page stays open.
+    None,
+    /// It has been across, and waits.
+    Range,
+    /// It has just crossed, or its alert has yet to end. The sites get their verdicts.
+    EachSite,
+}
+
+impl Filling {
+    pub fn of(keys: &Keys, slot: Slot, sums: &[i128]) -> Self {
+        let is_across = |sums| keys.rules.of(slot).condition.judge(sums).side() == Some(Side::Across);
+        match is_across(sums) {
+            true if keys.may_fire_on_floors(slot) => Self::None,
+            false if keys.is_calm(slot) => Self::None,
+            true if keys.waits_seen(slot).next().is_some() => Self::Range,
+            _ => Self::EachSite,
+        }
+    }
+}
 
 type Findings = vec::IntoIter<(Slot, Finding)>;
 
@@ -214,22 +241,31 @@ impl<P: Prover + ?Sized> Monitor<P> {
         is_done
     }
 
+    /// In looks, while so many sites are missing or have last `words`.
+    fn cost_of(&self, slot: Slot, finding: &Finding, words: usize) -> usize {
+        let (Finding::Exact(sums, _) | Finding::Absent(sums) | Finding::SafeAgain(sums)) = finding else {
+            return 1;
+        };
+        let holders = self.keys.holders(slot);
+        KEY_COST
+            + match (words + holders >= SITES_PER_LOOK).then(|| Filling::of(&self.keys, slot, sums)) {
+                None | Some(Filling::None) => 0,
+                Some(Filling::Range) if holders == 0 => words / WORDS_PER_LOOK,
+                Some(_) => (words + holders) / SITES_PER_LOOK,
+            }
+    }
+
     fn do_slice(&mut self, now: Now, work: &mut StepWork, scope: &Scope, changes: &mut Changes) -> bool {
         let end = self.room().max(changes.cost.saturating_add(self.least_room()));
         if let Some((saved, seeds)) = &mut work.seeds {
             return self.seed(saved, seeds, &mut changes.cost, end);
         }
         if let Some((round, basis, findings)) = &mut work.round {
+            let words = self.absences.with_words();
             while changes.cost < end
                 && let Some((slot, finding)) = findings.next()
             {
-                changes.cost += if matches!(finding, Finding::Proved { .. } | Finding::Open) {
-                    1
-                } else {
-                    KEY_COST
-                        + (scope.missing.len() + scope.excluded.len() + self.keys.holders(slot))
-                            / SITES_PER_LOOK
-                };
+                changes.cost += self.cost_of(slot, &finding, words);
                 round.findings.push((slot, finding));
             }
             self.judge(round, basis, scope);

@@ -5,6 +5,7 @@
 //! and both must have the properties that are said to follow from the rules.
 
 mod model;
+mod ranges;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
