@@ -1,17 +1,20 @@
-//! Keyed rules' statuses outlast a takeover. docs/internals/safety.md gives the argument.
+//! Statuses outlast a takeover. docs/internals/safety.md gives the argument.
 //!
 //! A leader says in its view until when each rule's statuses are right whatever it has yet to read, and in which
 //! circumstances. The next one can serve them until then, whenever it finds the same circumstances by itself and has no
 //! statuses of its own. That may be again after its first round, or after a site has been missing for a moment.
+//!
+//! A scope that lacks a site has only UNCERTAIN statuses, which rest on no lease. So its sites are no part of the circumstances.
 
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Leader;
-use super::rules::{Monitored, RunningRule};
+use super::rules::{Kind, Monitored, RunningRule};
 use crate::monitor::Scope;
+use crate::sites::SiteTracker;
 use crate::store::Stored;
-use crate::{Epoch, Handover, Now, RuleView, View};
+use crate::{Edition, Epoch, Handover, Now, RuleView, Tick, View};
 
 /// What one rule has from the last leader, and for the next.
 #[derive(Clone, Debug, Default)]
@@ -26,9 +29,11 @@ struct Inherited {
     view: RuleView,
     /// When it ends, on the steady clock.
     until_ms: u64,
+    /// The scopes that then lacked a site, in order.
+    lacking: Vec<usize>,
     /// Whether the store may hold a later SAFE or FIRING. Sites may have returned for that one, and left again.
     has_later_certainty: bool,
-    /// Whether this leader has heard every site, and finds the same circumstances.
+    /// Whether this leader has heard every site of the other scopes, and finds the same circumstances.
     is_confirmed: bool,
     /// Each scope's [sites](Leader::leaseholders) as they were when it first did. From then on this leader sees for itself
     /// what becomes of them, and it is enough that the doubts are the same.
@@ -62,7 +67,10 @@ impl Leader {
             let last = view.rules.iter().find(|last| last.name == running.rule.name);
             running.handovers.inherited = last.and_then(|last| {
                 let handover = Handover { is_inherited: true, ..last.handover? };
+                let places = last.missing.iter().filter_map(|site| running.place_of(*site, &self.scopes));
+                let lacking = places.map(|place| running.monitored[place].scope);
                 Some(Inherited {
+                    lacking: lacking.sorted_unstable().dedup().collect(),
                     view: RuleView { handover: Some(handover), ..last.clone() },
                     until_ms: now.steady_ms + handover.until_unix_ms.checked_sub(unix_ms)?,
                     has_later_certainty: changes.last_certain(&last.name) > handover.epoch,
@@ -92,48 +100,24 @@ impl Leader {
         if self.publisher.has_edit() {
             self.end_inherited_statuses();
         }
-        let is_keyed = |it: &RunningRule| it.rule.is_keyed() && !it.rule.is_incoming;
         let is_inheriting = self.running.iter().any(|it| it.handovers.inherited.is_some());
-        if !(is_inheriting || self.publisher.may_grant(now)) || !self.running.iter().any(is_keyed) {
+        if !is_inheriting && !self.publisher.may_grant(now) {
             return;
         }
         let sites = Vec::from_iter(self.scopes.iter().map(|scope| self.leaseholders(scope)));
+        let checked = |scope: &Scope| self.sites.checked_through(scope.present.iter().copied());
         let edits =
             (self.rules.version, self.fleet.version, self.tables.running.digest(), self.sites.edition());
-        for running in self.running.iter_mut().filter(|it| is_keyed(it)) {
-            let monitors =
-                || running.monitored.iter().filter_map(|it| Some((&it.keyed()?.monitor, it.scope)));
-            let circumstances_with = |sites: &[Option<u64>]| {
-                let each = monitors()
-                    .map(|(it, scope)| (*sites.get(scope)?).zip(it.circumstances(now, &self.scopes[scope])));
-                each.collect::<Option<Vec<_>>>().map(|each| digest(&(edits, each)))
-            };
-            let circumstances = circumstances_with(&sites);
-
-            let heard_through = |site| self.sites.checked_through([site]);
-            let until = monitors().map(|(it, _)| Some(it.final_validity(heard_through)?.until_unix_ms));
-            let earlier = running.handovers.own.filter(|(then, _)| Some(*then) == circumstances);
-            running.handovers.own = circumstances.zip(until.min().flatten()).or(earlier);
-
-            let Some(inherited) = &mut running.handovers.inherited else { continue };
-            let is_certain = || monitors().all(|(it, scope)| it.is_free_of_doubt(now, &self.scopes[scope]));
-            let circumstances = inherited.sites.as_deref().map_or(circumstances, circumstances_with);
-            let was_confirmed = std::mem::replace(
-                &mut inherited.is_confirmed,
-                circumstances == inherited.view.handover.map(|it| it.circumstances)
-                    && (!inherited.has_later_certainty || is_certain()),
-            );
-            if inherited.is_confirmed {
-                inherited.sites.get_or_insert_with(|| sites.clone());
-                let missing = monitors().flat_map(|(_, scope)| &self.scopes[scope].missing);
-                inherited.view.missing = missing.copied().sorted_unstable().collect();
-            } else {
-                inherited.has_later_certainty |=
-                    monitors().any(|(it, scope)| it.may_be_certain(now, &self.scopes[scope]));
-            }
-            if now.steady_ms >= inherited.until_ms {
-                running.handovers.inherited = None;
-            } else if inherited.is_confirmed && !was_confirmed {
+        let around = Surroundings {
+            now,
+            edits,
+            scopes: &self.scopes,
+            checked: self.scopes.iter().map(checked).collect(),
+            tracker: &self.sites,
+        };
+        for running in self.running.iter_mut().filter(|it| !it.rule.is_incoming) {
+            running.prepare_handover(&around, &sites);
+            if running.check_inherited(&around, &sites) {
                 self.publisher.grant_soon();
             }
         }
@@ -143,6 +127,87 @@ impl Leader {
     fn leaseholders(&self, scope: &Scope) -> Option<u64> {
         let each = scope.present.iter().map(|site| Some((*site, self.sites.leaseholder(*site)?)));
         Some(digest(&each.collect::<Option<Vec<_>>>()?))
+    }
+}
+
+/// What a leader finds around its rules in one step.
+struct Surroundings<'a> {
+    now: Now,
+    /// The versions of the rules and the fleet, the digest of the tables, and the edition.
+    edits: (u64, u64, Option<u64>, Edition),
+    scopes: &'a [Scope],
+    /// For each scope, the tick through which all its sites at hand have been heard.
+    checked: Vec<Option<Tick>>,
+    tracker: &'a SiteTracker,
+}
+
+impl RunningRule {
+    /// A digest of all that its statuses rest on, given each scope's [sites](Leader::leaseholders) and which scopes lack one.
+    ///
+    /// A plain rule has one only if all do. Otherwise a leader that has heard every site has a cut of its own.
+    fn circumstances(
+        &self,
+        around: &Surroundings<'_>,
+        sites: &[Option<u64>],
+        lacks: impl Fn(usize) -> bool,
+    ) -> Option<u64> {
+        let mut whole = Vec::new();
+        for it in &self.monitored {
+            match (&it.kind, lacks(it.scope)) {
+                (Kind::Plain(_), true) => {}
+                (Kind::Plain(_), false) => return None,
+                (Kind::Keyed(keyed), is_lacking) => {
+                    let doubts = keyed.monitor.circumstances(around.now, &around.scopes[it.scope])?;
+                    if !is_lacking {
+                        whole.push(((*sites.get(it.scope)?)?, doubts));
+                    }
+                }
+            }
+        }
+        Some(digest(&(around.edits, whole)))
+    }
+
+    /// Notes its last final round for the next leader.
+    fn prepare_handover(&mut self, around: &Surroundings<'_>, sites: &[Option<u64>]) {
+        let circumstances =
+            self.circumstances(around, sites, |scope| !around.scopes[scope].missing.is_empty());
+        let validity = |it: &Monitored| match &it.kind {
+            Kind::Plain(plain) => plain.monitor.final_validity(around.checked[it.scope]),
+            Kind::Keyed(it) => it.monitor.final_validity(|site| around.tracker.checked_through([site])),
+        };
+        let until = self.monitored.iter().map(|it| Some(validity(it)?.until_unix_ms));
+        let earlier = self.handovers.own.filter(|(then, _)| Some(*then) == circumstances);
+        self.handovers.own = circumstances.and_then(|it| Some((it, until.min()??))).or(earlier);
+    }
+
+    /// Finds out whether the last leader's statuses may be served now. True if they have only just come to be.
+    fn check_inherited(&mut self, around: &Surroundings<'_>, sites: &[Option<u64>]) -> bool {
+        let Surroundings { now, scopes, tracker, .. } = *around;
+        let Some(mut inherited) = self.handovers.inherited.take().filter(|it| now.steady_ms < it.until_ms)
+        else {
+            return false;
+        };
+        let monitors = || self.monitored.iter().map(|it| (it.monitor(), &scopes[it.scope]));
+        let lacked = |scope: usize| inherited.lacking.binary_search(&scope).is_ok();
+        let has_mended = monitors().any(|(it, scope)| lacked(scope.id) && it.may_be_certain(now, scope));
+        inherited.has_later_certainty |= has_mended;
+        // A later SAFE or FIRING needs every site's lease.
+        let is_certain =
+            || inherited.lacking.is_empty() && monitors().all(|(it, scope)| it.is_free_of_doubt(now, scope));
+        let circumstances = self.circumstances(around, inherited.sites.as_deref().unwrap_or(sites), lacked);
+        let is_confirmed = circumstances == inherited.view.handover.map(|it| it.circumstances)
+            && (!inherited.has_later_certainty || is_certain());
+        if is_confirmed {
+            inherited.sites.get_or_insert_with(|| sites.to_vec());
+            let missing = monitors().flat_map(|(_, scope)| &scope.missing);
+            let unheard = inherited.view.missing.iter().filter(|site| tracker.is_still_away(**site));
+            inherited.view.missing = missing.chain(unheard).copied().sorted_unstable().dedup().collect();
+        } else {
+            inherited.has_later_certainty |= monitors().any(|(it, scope)| it.may_be_certain(now, scope));
+        }
+        let is_news = is_confirmed && !inherited.is_confirmed;
+        self.handovers.inherited = Some(Inherited { is_confirmed, ..inherited });
+        is_news
     }
 }
 

@@ -115,7 +115,7 @@ pub struct RuleView {
     pub unconfirmed: bool,
     /// The sites that are away, or lack input, among those that such alerts count. Only the leader's own view has them.
     pub unseen: Vec<SiteId>,
-    /// What lets the next leader go on serving a keyed rule's statuses while it takes its first round.
+    /// What lets the next leader go on serving the rule's statuses while it takes its first round.
     pub handover: Option<Handover>,
     /// For how long it may be served after the end of its view, which comes as the first rule lapses.
     pub extra_ms: u64,
@@ -126,7 +126,7 @@ pub struct RuleView {
 pub struct Handover {
     /// An instant of the fleet's time.
     pub until_unix_ms: u64,
-    /// A digest of the rules, the fleet, the sites' processes and the doubts that the statuses rest on.
+    /// A digest of the rules and the fleet, and of the sites' processes and the doubts in each scope that lacks no site.
     pub circumstances: u64,
     /// The rule's changes up to this epoch are all that those circumstances call for.
     pub epoch: Epoch,

@@ -145,6 +145,9 @@ impl Client {
         let is_overdue = now_ms > self.crossing.end_ms() + self.rule.for_ms() + self.rule.deadline_ms();
         let is_safe = !status.is_some_and(is_across) && !is_uncertain(status.unwrap_or(&own.status));
         self.saw_wrong_status |= is_inherited && is_safe && is_overdue && self.wait_lost_ms.is_none();
+        // Nor may the finding over the sites at hand be inherited for longer, if the site that crosses has been among them.
+        let is_back = !status.is_some_and(is_across) && self.site_down_ms == 0;
+        self.saw_wrong_status |= is_inherited && is_back && is_overdue;
         self.saw_inherited_status |= is_inherited;
         self.was_paged |= status.is_some_and(is_across);
         self.was_back |= matches!(status, Some(Status::Uncertain { partial: Some(it), .. }) if !it.across);

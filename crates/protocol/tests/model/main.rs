@@ -44,6 +44,8 @@ struct Scope {
 struct Search {
     scope: Scope,
     throughout: Vec<Fault>,
+    /// A site that has been paused for so long before the first slot that it is missing. It may wake.
+    missing: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -99,7 +101,11 @@ impl Model for Search {
     type Action = Choice;
 
     fn init_states(&self) -> Vec<State> {
-        let mut world = World::settled(self.scope.coordinators, self.scope.rule, SLOT_MS + SLOT_MS / 2);
+        let (Scope { coordinators, rule, .. }, due_in_ms) = (&self.scope, SLOT_MS + SLOT_MS / 2);
+        let mut world = match self.missing {
+            Some(site) => World::lacking(site, *coordinators, *rule, due_in_ms),
+            None => World::settled(*coordinators, *rule, due_in_ms),
+        };
         self.throughout.iter().for_each(|fault| world.begin(*fault));
         vec![State::new(world, 0, 0)]
     }
@@ -156,6 +162,11 @@ fn check(scope: Scope) {
 }
 
 fn check_under(throughout: Vec<Fault>, scope: Scope) {
+    search(Search { scope, throughout, missing: None });
+}
+
+fn search(search: Search) {
+    let scope = &search.scope;
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let name = format!(
         "{:?}, {} coordinators, {} faults out of {} and {} slots",
@@ -165,12 +176,7 @@ fn check_under(throughout: Vec<Fault>, scope: Scope) {
         scope.faults.len(),
         scope.slots
     );
-    let checker = Search { scope, throughout }
-        .checker()
-        .threads(threads)
-        .finish_when(HasDiscoveries::Any)
-        .spawn_dfs()
-        .join();
+    let checker = search.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_dfs().join();
     println!("{} states of {name}", checker.unique_state_count());
     let describe =
         |(property, path): (_, Path<_, _>)| format!("broke \"{property}\" after {:?}", path.into_actions());
@@ -278,6 +284,28 @@ fn a_round_that_closed_while_a_site_was_paused_is_not_inherited() {
 fn a_new_leader_whose_first_round_is_held_up_does_serve_an_inherited_status() {
     let mut world = World::settled(3, Rule::KeyedWaiting(LEASE_MS), SLOT_MS);
     [Fault::KeysHeldUp, Fault::Crash(0)].into_iter().for_each(|fault| world.begin(fault));
+    world.run(2 * SLOT_MS);
+    assert!(world.client.saw_inherited_status);
+}
+
+/// Either site may be the one that the last leader lacked. It may return around the takeover, and the other may leave.
+#[test]
+fn a_status_that_lacked_a_site_is_inherited_rightly_whichever_sites_come_and_go() {
+    let paused = [Node::Site(0), Node::Site(1)].map(Fault::Pause);
+    let faults = Vec::from_iter(paused.into_iter().chain([Fault::Crash(0), Fault::KeysHeldUp]));
+    for rule in [Rule::Plain, Rule::Keyed, Rule::KeyedWaiting(LEASE_MS)] {
+        for missing in [0, 1].map(Some) {
+            let scope = Scope { rule, coordinators: 3, faults: faults.clone(), most_faults: 2, slots: 4 };
+            search(Search { scope, throughout: Vec::new(), missing });
+        }
+    }
+}
+
+/// Without this, that check could pass because nothing was ever inherited.
+#[test]
+fn a_new_leader_does_serve_an_inherited_status_although_another_site_has_left() {
+    let mut world = World::lacking(1, 3, Rule::KeyedWaiting(LEASE_MS), SLOT_MS);
+    [Fault::Pause(Node::Site(0)), Fault::Crash(0)].into_iter().for_each(|fault| world.begin(fault));
     world.run(2 * SLOT_MS);
     assert!(world.client.saw_inherited_status);
 }

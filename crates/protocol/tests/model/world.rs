@@ -113,6 +113,16 @@ impl World {
         Self { backup: (world.log.clone(), world.store.clone()), ..world }
     }
 
+    /// The same, but a site has been paused for two leases, so that the rule is UNCERTAIN.
+    pub fn lacking(site: usize, coordinators: u8, rule: Rule, due_in_ms: u64) -> Self {
+        let mut world = Self::settled(coordinators, rule, 2 * LEASE_MS + due_in_ms);
+        world.begin(Fault::Pause(Node::Site(site)));
+        world.run(2 * LEASE_MS);
+        let last = world.store.changes.get(&Group::default()).map(|change| &change.status);
+        assert!(matches!(last, Some(Status::Uncertain { .. })));
+        world
+    }
+
     pub fn faults(&self) -> &BTreeSet<Fault> {
         &self.faults
     }

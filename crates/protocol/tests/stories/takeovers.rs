@@ -261,6 +261,50 @@ fn an_inherited_doubt_goes_on_being_served_when_one_more_site_is_missing() {
     assert_eq!(stage.read(|leased| Some(leased.rules().next()?.live.missing.len())), Some(2));
 }
 
+/// The first site has been missing for three rounds.
+fn lacking_a_site(mut stage: Stage) -> Stage {
+    stage.cut_off.extend([(0, 0), (0, 1), (0, 2)]);
+    stage.run_to(ROUND + 27.5);
+    stage
+}
+
+#[test]
+fn a_rule_that_lacks_a_site_is_served_through_a_takeover_at_which_another_leaves() {
+    let mut stage = lacking_a_site(slow_to_take_over(SLOW));
+    kill_the_leader(&mut stage);
+    stage.cut_off.extend([(1, 1), (1, 2)]);
+    let missing = |stage: &Stage| stage.read(|leased| Some(leased.rules().next()?.status().missing_sites));
+    let all = Vec::from_iter((0..500).map(|_| (stage.run(10), missing(&stage)).1));
+    assert!(all.iter().filter(|it| it.is_none()).count() <= 20, "the rule has no answer: {all:?}");
+    assert!(all.iter().flatten().all(|sites| sites[0] == "site-0"), "the site is not named all along");
+    assert_eq!(all.last(), Some(&Some(vec!["site-0".into(), "site-1".into()])));
+}
+
+#[test]
+fn a_plain_rule_that_lacks_a_site_is_served_while_the_first_cut_waits_for_another() {
+    let mut stage = Stage::with_config(3, &crate::stage::config("10s", ""));
+    stage.keeps_marks = true;
+    let mut stage = lacking_a_site(stage);
+    let (leader, now) = stage.first();
+    assert_eq!(leader.request_cut(now, "concentration"), Ok(true));
+    stage.run(300);
+    kill_the_leader(&mut stage);
+    stage.cut_off.extend([(1, 1), (1, 2)]);
+    let status = |stage: &Stage| stage.read(|leased| Some(leased.rules().next()?.status().status));
+    let others = (0..400).filter(|_| (stage.run(10), status(&stage)).1 != Some(State::Uncertain)).count();
+    assert!(others <= 20, "the rule has no answer in {others} steps");
+}
+
+#[test]
+fn a_doubt_is_not_inherited_past_the_deadline_of_a_crossing_at_the_sites_at_hand() {
+    let mut stage = lacking_a_site(slow_to_take_over(SLOW));
+    kill_the_leader(&mut stage);
+    stall_the_first_round(&mut stage);
+    stage.cut_off.extend([(1, 1), (1, 2)]);
+    stage.run_to(ROUND + 27.0 + 20.1);
+    assert_eq!(inherited_ms(&answers(&mut stage, 1_000)), 0);
+}
+
 /// Every site pushes 150 keys whose sums change in each beat, which takes less than a packet.
 fn run_with_small_updates(stage: &mut Stage, beats: i128) {
     for beat in 0..beats {

@@ -70,25 +70,16 @@ impl<P: Prover + ?Sized> Monitor<P> {
 }
 
 /// What a takeover needs. See [`Handover`](crate::Handover).
-impl<P: KeyedProver> Monitor<P> {
+impl<P: Prover + ?Sized> Monitor<P> {
     /// Its validity, if no report that is on its way can shorten that. A round may close on the silence of sites, so it is
-    /// final only once each has spoken of its tick, or has been `heard_through` it with nothing left unread.
-    pub fn final_validity(&self, heard_through: impl Fn(SiteId) -> Option<Tick>) -> Option<Validity> {
+    /// final only if it is a cut, or the prover `has_read_all` that any site can have to say of its tick.
+    pub(in crate::monitor) fn validity_if_final(
+        &self,
+        has_read_all: impl Fn(Tick) -> bool,
+    ) -> Option<Validity> {
         let cover = self.cover.as_ref().filter(|cover| cover.first.is_none() && !self.is_interrupted())?;
-        let is_final = || {
-            cover.cut.is_some()
-                || (!self.holds_round() && self.prover.has_read_all(cover.tick, heard_through))
-        };
+        let is_final = || cover.cut.is_some() || (!self.holds_round() && has_read_all(cover.tick));
         self.validity.filter(|it| it.checked_through == cover.tick && is_final())
-    }
-
-    /// All that its statuses rest on, beside the sums and the sites' processes. There is none while it cannot tell which
-    /// keys are watched, or what became of them.
-    pub fn circumstances(&self, now: Now, scope: &Scope) -> Option<impl Serialize + use<P>> {
-        let is_blind = self.crowded_site(scope).is_some() || self.may_have_unwatched_keys();
-        let reasons = Vec::from_iter(scope.reasons(self.index(), self.rule()));
-        (!is_blind && self.past.cause().is_none() && !scope.is_time_presumed)
-            .then(|| (self.doubts_in(now.tick() - 1, scope), reasons, scope.excluded.clone()))
     }
 
     /// Whether every one of its sites counts, and nothing keeps a key from being SAFE.
@@ -99,5 +90,21 @@ impl<P: KeyedProver> Monitor<P> {
     /// Whether it could now say SAFE or FIRING of some key.
     pub fn may_be_certain(&self, now: Now, scope: &Scope) -> bool {
         self.has_begun() && self.doubts_in(now.tick() - 1, scope).0.is_none()
+    }
+}
+
+impl<P: KeyedProver> Monitor<P> {
+    /// Its validity, once each site has spoken of the round's tick, or has been `heard_through` it with nothing left unread.
+    pub fn final_validity(&self, heard_through: impl Fn(SiteId) -> Option<Tick>) -> Option<Validity> {
+        self.validity_if_final(|tick| self.prover.has_read_all(tick, &heard_through))
+    }
+
+    /// All that its statuses rest on, beside the sums and the sites' processes. There is none while it cannot tell which
+    /// keys are watched, or what became of them.
+    pub fn circumstances(&self, now: Now, scope: &Scope) -> Option<impl Serialize + use<P>> {
+        let is_blind = self.crowded_site(scope).is_some() || self.may_have_unwatched_keys();
+        let reasons = Vec::from_iter(scope.reasons(self.index(), self.rule()));
+        (!is_blind && self.past.cause().is_none() && !scope.is_time_presumed)
+            .then(|| (self.doubts_in(now.tick() - 1, scope), reasons, scope.excluded.clone()))
     }
 }

@@ -20,7 +20,7 @@ use crate::monitor::parts::LastWord;
 use crate::monitor::parts::rows::KeyId;
 use crate::monitor::scope::Scope;
 use crate::monitor::statuses::prover::{Finding, Need, Parts, Prover, Round, Slot, Source, Wanted};
-use crate::monitor::statuses::{Keys, Monitor, Regrouping};
+use crate::monitor::statuses::{Keys, Monitor, Regrouping, Validity};
 use crate::timing::PROMISE_MS;
 use crate::timing::cadence::Cadence;
 use crate::{Cut, Decision, Now, SiteId, TICK_MS, Tick};
@@ -461,6 +461,11 @@ impl PlainMonitor {
     /// Whether it has been proved or cut at `tick`, or since.
     pub fn is_settled_at(&self, tick: Tick) -> bool {
         self.has_begun() && self.keys.settled_through(KEY) >= tick
+    }
+
+    /// Its validity, if that rests on a cut, or on floors at a tick that all its sites have been `heard_through`.
+    pub fn final_validity(&self, heard_through: Option<Tick>) -> Option<Validity> {
+        self.validity_if_final(|tick| heard_through >= Some(tick) && self.prover.tried == Some((tick, true)))
     }
 
     /// Whether an exact value has just been had, or will soon be without asking.
