@@ -15,8 +15,11 @@ use crate::{CoordinatorId, Event, Now};
 /// The streams are gone through this often.
 const SCAN_MS: u64 = 40;
 
-/// The bytes of snapshots for each standby at each scan. A leader with no backlog makes as many for each worker, and one that is behind none.
+/// The bytes of snapshots for each standby at each scan. A leader with no backlog makes as many for each worker.
 const SNAPSHOT_BYTES: usize = 512 << 10;
+
+/// One that is behind still makes so many. It is the likeliest to be replaced, and a successor with no mirror is further behind.
+const LEAST_SNAPSHOT_BYTES: usize = SNAPSHOT_BYTES / 4;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Feeders {
@@ -57,11 +60,12 @@ impl Leader {
     pub(super) fn feed_mirrors(&mut self, now: Now, outbox: &mut Outbox) {
         let (is_due, lanes) = (self.feeders.scan_ms <= now.steady_ms, self.bounds.lanes);
         let batch = SNAPSHOT_BYTES * lanes.max(1);
-        let snapshots = match (self.is_behind(now), self.has_backlog()) {
-            (true, _) => SnapshotBytes { earned: 0, batch: 0 },
-            (_, true) => SnapshotBytes { earned: SNAPSHOT_BYTES, batch },
-            _ => SnapshotBytes { earned: batch, batch },
+        let earned = match (self.is_behind(now), self.has_backlog()) {
+            (true, _) => LEAST_SNAPSHOT_BYTES,
+            (_, true) => SNAPSHOT_BYTES,
+            _ => batch,
         };
+        let snapshots = SnapshotBytes { earned, batch };
         let keyed = self.running.iter().flat_map(|running| &running.monitored).filter_map(Monitored::keyed);
         let provers = Vec::from_iter(keyed.clone().map(|it| it.monitor.prover()));
         let workers = self.workers.for_statements(provers.iter().map(|it| it.book().size()).sum());
