@@ -125,7 +125,7 @@ fn serve(site: &Arc<Setting>, threads: usize, shutdown: &CancellationToken) -> a
             break Err(error);
         }
     };
-    lone.iter().for_each(|engine| engine.stopped.cancel());
+    lone.iter().for_each(|engine| site.runtime.block_on(engine.leave()));
     port.close(&site.runtime)?;
     outcome.and(lone.map_or(Ok(()), Engine::stop))
 }

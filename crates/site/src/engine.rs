@@ -54,6 +54,8 @@ pub struct Engine {
     pub mirror: Arc<Mirror>,
     /// Cancelling it ends the uplink, and it is cancelled if either thread ends.
     pub stopped: CancellationToken,
+    /// Cancelling it has the uplink say goodbye to the leader first.
+    leaving: CancellationToken,
     writer: JoinHandle<anyhow::Result<()>>,
     uplink: JoinHandle<()>,
     _seeding: JoinSet<()>,
@@ -119,25 +121,33 @@ impl Opened {
         let router =
             http::router(Arc::clone(&shared), &args.data, &site.security, registry, limits, membership);
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let stopped = CancellationToken::new();
+        let (stopped, leaving) = (CancellationToken::new(), CancellationToken::new());
         let writer = spawn("writer", &stopped, || writer.run())?;
-        let (own, url) = ((Arc::clone(&shared), mirror.clone(), stopped.clone()), url.to_owned());
+        let (own, url) =
+            ((Arc::clone(&shared), mirror.clone(), stopped.clone(), leaving.clone()), url.to_owned());
         let uplink = spawn("uplink", &stopped, move || {
-            let (for_uplink, mirror, stopped) = own;
+            let (for_uplink, mirror, stopped, leaving) = own;
             let dialers = |incarnation| site.dialers(&traffic, &url, Some(incarnation), log);
             runtime.block_on(stopped.run_until_cancelled(uplink::run(
                 for_uplink,
                 mirror,
                 &site.membership,
                 dialers,
+                &leaving,
             )));
             runtime.shutdown_background();
         })?;
-        Ok(Engine { shared, router, mirror, stopped, writer, uplink, _seeding: seeding })
+        Ok(Engine { shared, router, mirror, stopped, leaving, writer, uplink, _seeding: seeding })
     }
 }
 
 impl Engine {
+    /// Ends the uplink, once it has told the leader not to wait for this site. That takes a round trip, or at most 350 ms.
+    pub async fn leave(&self) {
+        self.leaving.cancel();
+        self.stopped.cancelled().await;
+    }
+
     /// Has the writer finish, and waits for both threads.
     pub fn stop(self) -> anyhow::Result<()> {
         self.shared.inbox.ask(|requests| requests.stop = true);

@@ -15,6 +15,7 @@ use safezone_protocol::{
 use safezone_rules::RuleSet;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use crate::lock;
 use crate::log::reread;
@@ -75,12 +76,13 @@ struct Uplink {
     edition: watch::Sender<Option<Edition>>,
 }
 
-/// Runs until it is dropped. `dialers` makes one for each coordinator, in their order, for an incarnation.
+/// Runs until it is dropped, or it is `leaving` and has told the leader. `dialers` makes one for each coordinator, in their order, for an incarnation.
 pub async fn run(
     shared: Arc<Shared>,
     mirror: Arc<Mirror>,
     membership: &Membership,
     dialers: impl Fn(u64) -> Vec<Dialer>,
+    leaving: &CancellationToken,
 ) {
     loop {
         let boot = lock(&shared.core).boot.take().expect("a new sequencer comes with its boot");
@@ -103,8 +105,16 @@ pub async fn run(
             filler: None,
             edition,
         };
-        let mut event = None;
+        let (mut event, mut has_said_goodbye) = (None, false);
         while let Some(pause) = uplink.turn(event) {
+            if leaving.is_cancelled() && !std::mem::replace(&mut has_said_goodbye, true) {
+                let now = lock(&shared.core).now();
+                uplink.site.handle_stop(now);
+                uplink.flush();
+            }
+            if has_said_goodbye && !uplink.site.is_saying_goodbye() {
+                return;
+            }
             if uplink.seed == Seed::Checked
                 && shared.metrics.links.get() == 0
                 && membership.refusal().is_some()
@@ -114,6 +124,7 @@ pub async fn run(
             event = tokio::select! {
                 event = inbox.recv() => event,
                 () = shared.sealable.notified() => None,
+                () = leaving.cancelled(), if !has_said_goodbye => None,
                 () = tokio::time::sleep(pause) => None,
             };
         }

@@ -344,6 +344,8 @@ pub struct Standing {
     pub version: u64,
     /// The beat by which it will speak again.
     pub next_due: Tick,
+    /// Whether the process is about to end, so that nothing is gained by waiting for it.
+    pub is_goodbye: bool,
 }
 
 /// A site's promise that at every judged tick `n`, `φ(share · reference + sums(n) − base)` is at or above its floor,

@@ -131,6 +131,8 @@ pub struct Site {
     last_alarm: Tick,
     /// The number of the last report.
     number: u64,
+    /// Whether it has said goodbye.
+    is_stopping: bool,
     reported_gaps: Vec<(RuleIndex, Gaps)>,
     reported_uncounted: Uncounted,
     reported_sources: SourcesSummary,
@@ -184,6 +186,7 @@ impl Site {
             alarms_repaid: Tick(0),
             last_alarm: Tick(0),
             number: 0,
+            is_stopping: false,
             reported_gaps: Vec::new(),
             reported_uncounted: Uncounted::default(),
             reported_sources: SourcesSummary::default(),
@@ -296,6 +299,19 @@ impl Site {
                 self.answer(now, None);
             }
         }
+    }
+
+    /// The process is about to end, and tells the leader not to wait for it. A pair's member does not, since its partner may go on.
+    pub fn handle_stop(&mut self, now: Now) {
+        self.is_stopping = self.process.tenure == Epoch(0) && self.links.leader.is_some();
+        if self.is_stopping {
+            self.report(now, Occasion::Doubt, &self.links.usual_links());
+        }
+    }
+
+    /// Whether the leader may yet acknowledge its goodbye. A connection that is closed before then can lose it.
+    pub fn is_saying_goodbye(&self) -> bool {
+        self.is_stopping && self.links.has_just_reported() && !self.links.all_links().is_empty()
     }
 
     /// The instant from [`Self::poll_timeout`] has come. An early call is harmless.
@@ -549,6 +565,7 @@ impl Site {
             wants_ack: matches!(occasion, Occasion::News | Occasion::Doubt),
             version: self.plan.version,
             next_due: self.next_due,
+            is_goodbye: self.is_stopping,
         });
         let heralds =
             Vec::from_iter(report.ledgers.iter().filter_map(|(rule, it)| Some((*rule, it.herald()?))));

@@ -88,6 +88,14 @@ pub(crate) struct Accepted {
     pub(super) is_news: bool,
 }
 
+/// A process has said that it is about to end.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Goodbye {
+    pub incarnation: u64,
+    /// Whether the monitors have had a step since it came, and so have seen the reports before it.
+    pub is_seen: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct SiteProgress {
     pub lease: Lease,
@@ -98,6 +106,8 @@ pub(super) struct SiteProgress {
     pub probed_ms: Option<u64>,
     /// When its link closed in what seems to be a rolling restart, unless it has been heard since.
     pub unlinked_ms: Option<u64>,
+    /// What the believed process said as it stopped, unless another has linked since.
+    pub goodbye: Option<Goodbye>,
     /// Whether it has spoken since it was last probed, and not in time.
     pub was_late: bool,
     /// Whether it is on probation and the leader lacks some of its keyed updates. It cannot become present meanwhile.
@@ -190,11 +200,16 @@ impl SiteProgress {
         let ack = report.standing.as_ref().filter(|it| it.wants_ack && expected.term >= Some(report.term));
         let ack = ack.filter(|sent| standing.is_none() || sent.number <= self.confirmed.number);
         let ack = ack.map(|sent| ToSite::Ack { incarnation, number: sent.number });
-        if timely && self.lease.presence == Presence::Absent {
+        self.goodbye.take_if(|it| it.incarnation != incarnation);
+        let is_goodbye = standing.is_some_and(|it| it.is_goodbye);
+        if is_goodbye && timely && in_step {
+            self.goodbye = Some(Goodbye { incarnation, is_seen: false });
+        }
+        if timely && !is_goodbye && self.lease.presence == Presence::Absent {
             self.lease.join(now, rules.lease_ms());
             self.probed_ms = None;
         }
-        if timely && in_step {
+        if timely && in_step && (self.lease.is_present() || !is_goodbye) {
             is_news |= self.attend(now, report, expected);
         }
         // The sums in a late report still go into cuts, so its gaps count too, unless a later report has overtaken it.

@@ -84,7 +84,14 @@ impl Coordinator {
             input: InputHealth::default(),
             samples: Vec::new(),
             ledgers: Vec::new(),
-            standing: Some(Standing { number, complete: true, wants_ack: false, version: 1, next_due }),
+            standing: Some(Standing {
+                is_goodbye: false,
+                number,
+                complete: true,
+                wants_ack: false,
+                version: 1,
+                next_due,
+            }),
         }
     }
 
@@ -159,6 +166,59 @@ fn a_restart_is_believed_once_the_old_link_has_closed_and_a_probe_has_gone_unans
     assert!(!coordinator.hears(2300, new, 5));
     assert!(coordinator.hears(2100 + PATIENCE_MS, new, 5));
     assert_eq!(coordinator.doubt(4000), None);
+}
+
+impl Coordinator {
+    fn hears_goodbye(&mut self, ms: u64, process: Process) {
+        let mut report = self.report(ms, process, 5);
+        report.standing.as_mut().unwrap().is_goodbye = true;
+        self.takes(ms, &report);
+    }
+
+    fn has_goodbye(&mut self, ms: u64) -> bool {
+        self.tracker.take_goodbyes(at(ms));
+        !self.tracker.take_goodbyes(at(ms)).is_empty()
+    }
+}
+
+#[test]
+fn a_goodbye_counts_only_until_the_next_process_speaks_in_whichever_order_they_come() {
+    let (mut coordinator, old, new) = (Coordinator::new(), process(1, 0, 0), process(2, 2000, 5));
+    coordinator.hears(1000, old, 5);
+    coordinator.hears_goodbye(1900, old);
+    assert!(coordinator.has_goodbye(1900));
+    coordinator.hears(2100, new, 5);
+    coordinator.hears_goodbye(2100, old);
+    assert!(!coordinator.has_goodbye(2100));
+    coordinator.probe(2100);
+    assert!(coordinator.hears(2100 + PATIENCE_MS, new, 5));
+    let mut late = coordinator.report(1900, old, 5);
+    late.standing.as_mut().unwrap().is_goodbye = true;
+    coordinator.takes(2500, &late);
+    assert!(!coordinator.has_goodbye(6000));
+}
+
+#[test]
+fn the_goodbye_of_either_of_two_processes_with_one_name_counts_for_nothing() {
+    for leaver in 0..2 {
+        let (mut coordinator, both) = (Coordinator::new(), [process(1, 0, 0), process(2, 2000, 5)]);
+        coordinator.links = 2;
+        for (ms, process) in [1000, 3000, 4000].into_iter().zip([both[0], both[1], both[0]]) {
+            coordinator.hears(ms, process, 5);
+        }
+        coordinator.hears_goodbye(4100, both[leaver]);
+        assert!(!coordinator.has_goodbye(4100) && !coordinator.has_goodbye(8000));
+    }
+}
+
+#[test]
+fn a_second_copy_of_a_goodbye_does_not_bring_its_site_back() {
+    let (mut coordinator, old) = (Coordinator::new(), process(1, 0, 0));
+    coordinator.hears(1000, old, 5);
+    coordinator.hears_goodbye(1900, old);
+    coordinator.tracker.lose(at(1950), SITE);
+    coordinator.hears_goodbye(2000, old);
+    assert!(!coordinator.tracker.is_attending(SITE));
 }
 
 #[test]

@@ -18,6 +18,7 @@ const RECOVER_AT: u8 = 22;
 const TENURE: u8 = 23;
 const TAKES_PARTS: u8 = 49;
 const HASHES: u8 = 53;
+const GOODBYE: u8 = 61;
 
 /// The appended fields of a message.
 pub trait Appendix {
@@ -43,6 +44,7 @@ impl Appendix for Report {
         let is_new = std::mem::replace(&mut writer.memory.tenure, tenure) != tenure;
         writer.append(TENURE, &is_new.then_some(tenure));
         writer.append(HASHES, &self.hashes);
+        writer.append(GOODBYE, &self.standing.as_ref().is_some_and(|it| it.is_goodbye));
     }
 
     fn get_appendix(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
@@ -59,6 +61,8 @@ impl Appendix for Report {
         let tenure = reader.appended::<Option<_>>(TENURE, Reader::section)?.unwrap_or(reader.memory.tenure);
         (self.process.tenure, reader.memory.tenure) = (tenure, tenure);
         self.hashes = reader.appended(HASHES, |it| it.section_list(Reader::section))?;
+        let is_goodbye = reader.appended(GOODBYE, Reader::section)?;
+        self.standing.iter_mut().for_each(|it| it.is_goodbye = is_goodbye);
         Ok(())
     }
 }

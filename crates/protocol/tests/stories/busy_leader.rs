@@ -4,6 +4,7 @@ use safezone_protocol::Bounds;
 
 use crate::floods::{ERRORS, junk};
 use crate::late_rounds::{crawl_until, progress};
+use crate::mass_changes::{OTHER, config_with};
 use crate::stage::{START_MS, Stage};
 
 fn seconds(stage: &mut Stage) -> f64 {
@@ -48,6 +49,45 @@ fn a_site_that_is_in_time_for_a_prompt_leader_is_not_missing_under_long_steps() 
         assert!(!stage.was_uncertain_since(10.0), "a site is missing under steps of {step_ms} ms");
         assert!(progress(&mut stage).statements >= 3_000);
     }
+}
+
+/// A slow rule is judged at 21.1 s. A plain rule has had every site speak a little earlier, so their leases are long.
+fn held_up_at_a_slow_tick(ms: u64) -> Stage {
+    let mut stage = Stage::with_config(1, &config_with(&format!("{ERRORS}for = '1m'\n{OTHER}")));
+    stage.run_to(20.0);
+    let (leader, now) = stage.first();
+    assert_eq!(leader.request_cut(now, "other"), Ok(true));
+    stage.run_to(21.0);
+    stage.held_up = Some(2);
+    stage.run(100 + ms);
+    stage.held_up = None;
+    stage.run(1_000);
+    stage
+}
+
+#[test]
+fn a_slow_rule_waits_for_a_site_for_as_long_as_a_wait_can_still_be_shown_in_time() {
+    assert!(!held_up_at_a_slow_tick(2_500).was_uncertain_since(10.0), "the rule had time to spare");
+    assert!(held_up_at_a_slow_tick(3_200).was_uncertain_since(10.0), "the round waits too long");
+}
+
+/// The heartbeats are sent at 21.1 s, and the leases end a second later.
+#[test]
+fn a_lease_whose_renewal_is_in_the_leaders_queue_ends_the_status_and_makes_no_site_missing() {
+    let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '1m'"));
+    stage.run_to(21.1);
+    stage.held_up = Some(2);
+    for waited_ms in (0..2_000).step_by(10) {
+        stage.first().0.set_queue_delay(waited_ms);
+        stage.run(10);
+    }
+    assert_eq!(stage.answer_for("acme"), None, "SAFE is served past a lease");
+    stage.held_up = None;
+    stage.run(10);
+    stage.first().0.set_queue_delay(0);
+    stage.run(500);
+    assert_eq!(stage.answer_for("acme"), Some("SAFE"));
+    assert!(!stage.was_uncertain_since(10.0));
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod floors;
 mod forks;
 mod generations;
 mod gone_fields;
+mod goodbyes;
 mod groups;
 mod hand_overs;
 mod holders;

@@ -443,6 +443,12 @@ impl Stage {
         self.coordinators[0].handle_links(now.on_a_right_clock(), SiteId(site as u32), Vec::new());
     }
 
+    /// A site, and the time.
+    pub fn site(&mut self, site: usize) -> (&mut Site, Now) {
+        let now = self.now();
+        (&mut self.sites[site], now)
+    }
+
     /// A site's process is replaced by one that has all of its records, but remembers no past tick.
     pub fn restart(&mut self, site: usize) {
         self.restart_with(site, false);

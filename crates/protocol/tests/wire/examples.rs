@@ -44,6 +44,7 @@ pub fn pushed(nth: u64, sums: Vec<i128>) -> Report {
         ledgers: Vec::new(),
         hashes: Vec::new(),
         standing: Some(Standing {
+            is_goodbye: false,
             number: nth + 1,
             complete: false,
             wants_ack: false,

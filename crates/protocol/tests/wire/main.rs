@@ -76,6 +76,16 @@ fn the_time_for_which_a_rule_outlasts_its_view_is_appended() {
     assert!(send([longer])[0].starts_with(&send([plain])[0]));
 }
 
+/// An earlier release skips it, and waits for the site as for one that has died.
+#[test]
+fn a_goodbye_is_appended() {
+    let (plain, mut goodbye) = (pushed(0, vec![7]), pushed(0, vec![7]));
+    goodbye.standing.as_mut().unwrap().is_goodbye = true;
+    let frame = send([goodbye.clone()]).remove(0);
+    assert!(frame.starts_with(&send([plain])[0]));
+    assert_eq!(Codec::<Report>::default().decode(&frame).unwrap(), goodbye);
+}
+
 #[test]
 fn fields_that_a_later_release_appends_are_skipped_and_spoil_no_later_message() {
     fn check<M: Message + Debug + PartialEq>(messages: Vec<M>) {

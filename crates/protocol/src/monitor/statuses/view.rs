@@ -87,6 +87,13 @@ impl<P: Prover + ?Sized> Monitor<P> {
         self.cover.is_some()
     }
 
+    /// Whether it has had its round of the last judged tick up to `tick`, and has nothing under way.
+    pub fn has_finished_with(&self, tick: Tick) -> bool {
+        self.cover.as_ref().is_some_and(|cover| cover.tick >= self.subject.cadence.judged_at(tick))
+            && self.awaited().next().is_none()
+            && !self.has_work_left()
+    }
+
     /// When it started, on the steady clock, if it has yet to settle every key once.
     pub fn starting_since_ms(&self) -> Option<u64> {
         self.cover.as_ref().is_none_or(|cover| cover.first.is_some()).then_some(self.started_ms)
