@@ -1,11 +1,11 @@
-# `tail` doubles a log that is appended to its archive
+# `tail` doubled a log that is appended to its archive
 
-**Open.** Found by a tester. a8ed07c0 has it too.
+**Fixed.** Found by a tester. a8ed07c0 has it too.
 
-**How it shows.** A cron job runs `cat access.log >> access.log-DATE` and empties the log, several times into one archive. Of 300 lines, 480 were counted.
+**How it showed.** A cron job runs `cat access.log >> access.log-DATE` and empties the log, several times into one archive. Of 300 lines, 480 were counted.
 
-**The cause, by reading.** The archive is followed as the log's first copy, and what is appended to it is then read as new lines.
+**Cause.** The archive was followed as the log's first copy, and what was appended to it was read as new lines.
 
-**What to try.** A cursor that has gone on in a copy could pass over later lines that are dated before the last one sent, as after a break. That has not been tried.
+**Fix.** Lines that begin as the next file does, in a copy that had been read to its end, are that file's. They are left to its cursor, which goes on in the archive once the log is emptied. So lines that only the archive has are sent too, and no times are needed.
 
-**The test** `a_log_that_is_appended_to_its_archive_and_emptied_counts_once` is expected to fail.
+**Tests.** `a_log_that_is_appended_to_its_archive_and_emptied_counts_once`, which was an expected failure, and `lines_that_reach_an_appended_archive_unread_are_sent_once_whenever_it_looks_or_restarts`.

@@ -131,10 +131,21 @@ impl Cursor {
     }
 
     /// Chooses a batch of whole lines that have not been sent, as far as the `round` goes. It is empty if there are none.
-    pub fn choose(&mut self, source: &mut Source, recent: &Recent, round: &mut Round) -> io::Result<Vec<u8>> {
+    /// `next` is the cursor of the file that followed this one as the log.
+    pub fn choose(
+        &mut self,
+        source: &mut Source,
+        next: Option<&Self>,
+        recent: &Recent,
+        round: &mut Round,
+    ) -> io::Result<Vec<u8>> {
         loop {
             let room_bytes = BATCH_BYTES * round.pace.room(BATCH_BYTES);
             let (mut lines, mut doubt) = (source.read_lines_within(self.sent_bytes, room_bytes)?, self.doubt);
+            if next.is_some_and(|next| self.is_followed_by_copy_of(next, &lines)) {
+                self.is_behind = false;
+                return Ok(Vec::new());
+            }
             let repeated = recent.pass_repeats(&mut doubt, &lines, round.format);
             let due = repeated + round.take(source, self.sent_bytes + repeated as u64, &lines[repeated..])?;
             let is_behind = due < lines.len() || source.known_bytes()? > self.sent_bytes + room_bytes;
@@ -153,6 +164,27 @@ impl Cursor {
                 return Ok(lines);
             }
         }
+    }
+
+    /// Whether these further lines of an archive are those of the next file, which has been appended to it. That file was begun
+    /// only once the archive had no more, so they cannot be lines of its own that happen to be alike.
+    fn is_followed_by_copy_of(&self, next: &Self, lines: &[u8]) -> bool {
+        self.is_in_copy && next.seen_bytes() > 0 && next.may_be_copied_as(lines)
+    }
+
+    /// Takes the place of the `next` cursor, whose file is gone, if that has been appended to this one's.
+    pub fn go_on_as(&mut self, next: &Self, archive: &mut Source) -> io::Result<bool> {
+        let (sent_bytes, sending_bytes) = (self.seen_bytes() + next.sent_bytes, next.sending_bytes);
+        let joined = Self { sent_bytes, sending_bytes, end: next.end, is_behind: true, ..self.clone() };
+        let is_appended = self.sending_bytes == 0
+            && self.is_in_copy
+            && self.is_followed_by_copy_of(next, &archive.read(self.sent_bytes, HEAD_BYTES)?)
+            && joined.ends_alike(archive)?;
+        if is_appended {
+            *self = joined;
+            self.note_head(&archive.head()?);
+        }
+        Ok(is_appended)
     }
 
     /// Chooses what follows the file's last newline, if that passes a test.

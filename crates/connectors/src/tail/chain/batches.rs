@@ -38,7 +38,9 @@ impl Chain {
     pub fn choose(&mut self, round: &mut Round) -> io::Result<Vec<u8>> {
         let (live, place, mut lines, mut has_chosen) =
             (self.live_identity(), &mut self.place, Vec::new(), false);
-        for link in &mut self.links {
+        let mut later = &mut self.links[..];
+        while let Some((link, rest)) = later.split_first_mut() {
+            later = rest;
             if has_chosen {
                 link.look_ahead()?;
             }
@@ -46,7 +48,8 @@ impl Chain {
             // A file's first lines wait for a survey, since it may have been rotated unseen while it seemed empty.
             let Some(source) = source.as_mut().filter(|_| !cursor.is_blank()) else { continue };
             while !has_chosen {
-                let mut read = cursor.choose(source, &place.recent, round)?;
+                let mut read =
+                    cursor.choose(source, later.first().map(|it| &it.cursor), &place.recent, round)?;
                 if read.is_empty() && !cursor.is_behind && Some(source.identity) != live {
                     let is_over =
                         cursor.is_continued || quiet_since.is_some_and(|since| since.elapsed() >= LINGER);

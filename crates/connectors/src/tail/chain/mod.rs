@@ -155,6 +155,7 @@ impl Chain {
         let last_written = self.links.iter().rposition(|link| !link.cursor.is_blank()).unwrap_or(0);
         self.find_own_files(&mut listing)?;
         self.find_copies(&mut listing)?;
+        self.find_appended()?;
         let doubt = self.doubt_after_log(&listing)?;
         let has_lost_lines = self.has_lost_lines(&listing) || self.has_lost_a_rotation(last_written)?;
         let live = listing.live.take().filter(|live| !self.is_followed(live));
@@ -299,6 +300,17 @@ impl Chain {
                 cursor.note_head(&rotation.head);
                 *source = Some(copy);
             }
+        }
+        Ok(())
+    }
+
+    /// A log that was emptied may have been appended to the archive of the one before, and then goes on there.
+    fn find_appended(&mut self) -> io::Result<()> {
+        if let [.., Link { cursor, source: Some(archive), .. }, Link { cursor: log, source: None, .. }] =
+            &mut self.links[..]
+            && cursor.go_on_as(log, archive)?
+        {
+            self.links.pop();
         }
         Ok(())
     }

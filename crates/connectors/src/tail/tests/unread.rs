@@ -331,9 +331,7 @@ fn its_own_state_is_no_log() {
     assert_eq!([bench.drain(&mut follower), bench.drain(&mut follower)], ["a"; 2]);
 }
 
-/// See journal/bugs/tail-doubles-a-log-that-is-appended-to-its-archive.md.
 #[test]
-#[should_panic(expected = "lines count twice")]
 fn a_log_that_is_appended_to_its_archive_and_emptied_counts_once() {
     let (mut bench, mut follower) = Bench::having_sent("");
     for turn in 0..3 {
@@ -344,5 +342,29 @@ fn a_log_that_is_appended_to_its_archive_and_emptied_counts_once() {
         bench.cut(0);
         bench.drain(&mut follower);
     }
-    assert!(bench.drain(&mut follower).split(' ').count() <= 300, "lines count twice");
+    assert!(bench.drain(&mut follower).split(' ').count() == 300, "lines count twice");
+}
+
+#[test]
+fn lines_that_reach_an_appended_archive_unread_are_sent_once_whenever_it_looks_or_restarts() {
+    for (looks_between, restarts) in [(false, false), (true, false), (false, true), (true, true)] {
+        let ((mut bench, mut follower), mut all) = (Bench::having_sent(""), String::new());
+        for turn in 0..3 {
+            let [read, unread] = [0, 50].map(|it| numbered(100 * turn + it..100 * turn + it + 50));
+            bench.write("log", &read);
+            bench.drain(&mut follower);
+            bench.write("log", &unread);
+            bench.write("log-20270110", read.clone() + &unread);
+            if looks_between {
+                bench.drain(&mut follower);
+            }
+            bench.cut(0);
+            if restarts {
+                drop(follower);
+                follower = bench.start();
+            }
+            all += &(read + &unread);
+            assert_eq!(bench.drain(&mut follower), Vec::from_iter(all.lines()).join(" "), "turn {turn}");
+        }
+    }
 }
