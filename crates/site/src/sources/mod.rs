@@ -94,6 +94,9 @@ struct Nameless {
     /// Over the time in which the site was running.
     weights: Weights,
     downtime: Option<Downtime>,
+    /// When its last batch with records came, and how many that had.
+    #[serde(default)]
+    last_batch: (Tick, u64),
 }
 
 /// The site was down or paused, and has had no nameless batch since.
@@ -113,6 +116,12 @@ pub struct Sources {
     #[serde(default)]
     retired: VecDeque<ProcessId>,
     nameless: Nameless,
+    /// As of the last sealed tick.
+    #[serde(default)]
+    log: Option<kinds::Log>,
+    /// Whether scraped series have outnumbered that log's lines for a lease.
+    #[serde(skip)]
+    is_log_outnumbered: bool,
     /// The oldest is first.
     holes: VecDeque<Hole>,
     /// Those that are in no rule's window. An edit may bring them into one.
@@ -229,6 +238,11 @@ impl Sources {
     fn apply(&mut self, Pending { tick, source: id, goes_on, delivery }: Pending) {
         let Delivery { claim, lines, has_batch, is_dropped, age_ticks, lost_ticks } = delivery;
         let is_nameless = claim.is_none();
+        if let Some(lines) =
+            lines.as_ref().filter(|_| claim.as_ref().is_some_and(|it| !it.metrics.is_empty()))
+        {
+            self.note_series(lines.accepted);
+        }
         self.saving.has_heard = true;
         let (weights, first) = match &claim {
             Some(claim) => {
@@ -251,6 +265,9 @@ impl Sources {
                 let has_records = lines.as_ref().is_some_and(|it| it.accepted > 0);
                 if has_records && !self.nameless.weights.has_records() {
                     self.note_news();
+                }
+                if let Some(lines) = lines.as_ref().filter(|_| has_records) {
+                    self.note_nameless_batch(tick, lines.accepted);
                 }
                 if self.nameless.downtime.as_ref().is_some_and(|it| has_batch && tick >= it.woke) {
                     self.end_downtime(tick);
@@ -397,7 +414,8 @@ impl Sources {
             .values_mut()
             .chain(&mut self.first_input)
             .chain(&mut self.unlisted_since)
-            .chain(&mut self.new_since);
+            .chain(&mut self.new_since)
+            .chain([&mut self.nameless.last_batch.0]);
         holes.chain(downtime).chain(firsts).chain([&mut self.tick]).for_each(|tick| *tick = moved(*tick));
         self.note_news();
     }

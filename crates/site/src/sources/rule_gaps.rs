@@ -7,6 +7,7 @@ use safezone_protocol::{Caveat, Gap, Part, SealedTick, SourcesSummary, TICK_MS, 
 use safezone_rules::{Rule, RuleSet};
 
 use super::holes::{self, Hole, Stretch, exceeds};
+use super::kinds::LEFT_OUT;
 use super::shares::{Feeder, Scale, Standing};
 use super::source::{GRACE_TICKS, Source};
 use super::{BATCHES_IN_A_WINDOW, MAX_AHEAD_TICKS, NAMELESS, Sources};
@@ -36,6 +37,7 @@ impl Sources {
         self.take_in(tick);
         self.find_successors(tick);
         self.pass_time(tick, rules);
+        self.follow_log(tick, rules);
         self.find_owners(tick, rules);
         let mut awaited = BTreeSet::new();
         let mut of_rule = |rule| {
@@ -169,7 +171,8 @@ impl Sources {
                     return;
                 }
                 drop(lacking);
-                shares = Some(self.shares_of(rules, rule, tick));
+                let left_out = (LEFT_OUT, if rule.can_tell_series() { 0.0 } else { 1.0 });
+                shares = Some(self.shares_of(rules, rule, tick).into_iter().chain([left_out]).collect());
                 continue;
             };
             // A source that has been retired, or has no weights, keeps the greatest share that it had of any rule.
@@ -236,7 +239,7 @@ impl Sources {
                 through: tick,
                 share: source.share(key).unwrap_or(1.0),
                 is_growing: source.is_lagging(tick),
-                is_awaited: !source.is_leaving,
+                is_awaited: !source.is_leaving || self.leaves_out_series_for_nothing(rule, tick),
             });
         let holes = self.holes.iter().map(|hole| {
             // A loss counts as growing for a lease, so that somebody hears of it.
@@ -275,6 +278,7 @@ impl Sources {
         let turned_away = self.turned_away.get(&window_ticks).into_iter();
         let turned_away = turned_away.flat_map(|it| it.gaps(key, tick - window_ticks, tick, tolerance));
         gaps.extend(turned_away.filter(|gap| gap.is_growing || is_in_a_window(gap)));
+        gaps.extend(self.gap_of_series(rule, tick));
         gaps.extend(self.later_metrics(rules, rule).into_iter().filter(|gap| gap.concerns(rule, tick)));
         gaps
     }

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::holes::exceeds;
 use super::shares::Shares;
+use super::source::GRACE_TICKS;
 use super::tally::Tally;
-use super::weights::Lines;
+use super::weights::{ALL_RECORDS_TICKS, Lines};
 
 const SECOND: u64 = 1_000 / TICK_MS;
 /// No more lines than the first of these raise a doubt. Malformed ones must also outnumber the source's last good batch, taken
@@ -46,6 +47,12 @@ struct Lately {
     /// The late ones.
     #[serde(default)]
     late_since: u64,
+    /// The last pause between its batches, which says when the next is due. Requests that come together are one batch.
+    #[serde(default)]
+    pause_ticks: u64,
+    /// Whether its last batch was a bad one.
+    #[serde(default)]
+    was_bad: bool,
 }
 
 /// A stretch in which most of a source's lines were turned away.
@@ -134,6 +141,14 @@ impl TurnedAway {
         }
         let [good, rejected, late] = counts;
         let is_bad = rejected.saturating_add(late) > good;
+        // One refused body is somebody's mistake, whatever came before it.
+        let is_one_off = lines.is_refused && !lately.was_bad;
+        match tick.since(previous) {
+            pause if is_one_off || pause > ALL_RECORDS_TICKS => lately.pause_ticks = 0,
+            pause if pause > GRACE_TICKS => lately.pause_ticks = pause,
+            _ => {}
+        }
+        lately.was_bad = is_bad;
         lately.rejected_since = lately.rejected_since.saturating_add(rejected);
         lately.late_since = lately.late_since.saturating_add(late);
         if good > 0 && !is_bad {
@@ -201,13 +216,11 @@ impl TurnedAway {
             let lately = self.lately.get(&spell.source);
             let are_outnumbered =
                 |factor, more| lately.is_some_and(|it| it.are_outnumbered(tick, factor, more));
-            // Input with no name may never come again, so the others' records count against it once it has stopped.
+            // Input with no name may never come again, so the others' records count against it once it has missed its turn.
             // A named source says when it will speak, and lags if it does not.
-            let others = if spell.source != super::NAMELESS || spell.through > self.judged {
-                0
-            } else {
-                spell.others_since
-            };
+            let due = spell.through + lately.map_or(0, |it| 2 * it.pause_ticks);
+            let others =
+                if spell.source != super::NAMELESS || due > self.judged { 0 } else { spell.others_since };
             spell.outnumbered = are_outnumbered(1.0, others).then_some(tick).or(spell.outnumbered);
             // A share that hovers about one half would otherwise change every rule's status at every beat.
             let is_growing =

@@ -9,7 +9,7 @@ use super::customers::KeyCounts;
 use super::tally::Tally;
 
 /// What a source usually brings is counted over this long.
-const ALL_RECORDS_TICKS: u64 = 6_000;
+pub(super) const ALL_RECORDS_TICKS: u64 = 6_000;
 
 /// What a source has brought lately is counted over one or two spans of this length, or over its last batch if that is longer.
 const RECENT_TICKS: u64 = 50;
@@ -27,6 +27,8 @@ pub struct Lines {
     pub rejected: u64,
     /// Those that were too old.
     pub late: u64,
+    /// Whether the malformed ones only stand for a body that was refused whole.
+    pub is_refused: bool,
     /// For each rule: the fingerprint of its sums, its longest window, and the records that count for it.
     by_rule: Vec<(u64, u64, u64)>,
     /// Whose records they are, if a named source has brought them.
@@ -50,7 +52,12 @@ impl Lines {
         Self { accepted, ..Self::default() }
     }
 
-    /// The same, with so many more that were turned away.
+    /// A body that was refused whole, and stands for so many records.
+    pub fn refused(rejected: u64) -> Self {
+        Self { rejected, is_refused: true, ..Self::default() }
+    }
+
+    /// These, with so many more that were turned away.
     #[must_use]
     pub fn with_flaws(self, rejected: u64, late: u64) -> Self {
         Self { rejected, late, ..self }
@@ -181,15 +188,22 @@ impl Weights {
         self.all.window.rate_at(self.covered_ticks, 1)
     }
 
+    pub fn recent_per_tick(&self) -> f64 {
+        self.lately(&self.all)
+    }
+
+    fn lately(&self, count: &Count) -> f64 {
+        let sum = |spans: [u64; 2]| spans[0] as f64 + spans[1] as f64;
+        sum(count.recent) / sum(self.recent_ticks).max(RECENT_TICKS as f64)
+    }
+
     /// They are rates and not counts, so a server that has only just begun weighs as much as an old one with the same traffic.
     pub fn rates(&self, rule: &Rule) -> Rates {
-        let sum = |spans: [u64; 2]| spans[0] as f64 + spans[1] as f64;
-        let lately = |it: &Count| sum(it.recent) / sum(self.recent_ticks).max(RECENT_TICKS as f64);
         let rate = |it: &Tally| it.rate_at(self.covered_ticks, RECENT_TICKS);
         let (own, usual) = (self.by_rule.get(&rule.sums_fingerprint), rate(&self.all.window));
         Rates {
-            of_rule: own.map_or([0.0; 2], |it| [rate(&it.window), lately(it)]),
-            all: [self.by_window.get(&longest_window(rule)).map_or(usual, rate), lately(&self.all)],
+            of_rule: own.map_or([0.0; 2], |it| [rate(&it.window), self.lately(it)]),
+            all: [self.by_window.get(&longest_window(rule)).map_or(usual, rate), self.recent_per_tick()],
             usual,
             sources: 1.0,
         }

@@ -1,4 +1,5 @@
 mod fleets;
+mod kinds;
 mod lists;
 mod namesakes;
 mod oracle;

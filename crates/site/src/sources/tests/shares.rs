@@ -169,12 +169,3 @@ fn a_dead_scraper_doubts_a_rule_that_names_no_metric_only_at_a_site_with_no_log(
         assert_eq!(rig.is_safe(), has_a_log);
     }
 }
-
-#[test]
-fn records_with_no_name_are_a_log_only_while_they_come() {
-    let mut rig = Rig::new(COUNT);
-    rig.run(1, |rig| rig.request("", Some(rig.lines(40))));
-    assert!(rig.sources.has_a_log());
-    rig.run(20, |_| {});
-    assert!(!rig.sources.has_a_log());
-}

@@ -232,3 +232,23 @@ fn a_source_that_seldom_sends_and_is_always_malformed_stays_in_doubt_between_its
         }
     }
 }
+
+#[test]
+fn a_nameless_shipper_that_seldom_sends_and_is_always_malformed_stays_in_doubt_until_it_misses_its_turn() {
+    for is_refused in [false, true] {
+        let mut rig = Rig::new(&COUNT.replace("1m", "10m"));
+        rig.request("", Some(rig.lines(800)));
+        rig.run(25, |rig| rig.send("small", 100));
+        for nth in 0..3 {
+            let bad = if is_refused { Lines::refused(900) } else { rig.lines(0).with_flaws(900, 0) };
+            rig.request("", Some(bad));
+            for second in 0..25 {
+                rig.run(1, |rig| rig.send("small", 100));
+                let is_one_off = is_refused && nth == 0 && second >= 17;
+                assert_eq!(rig.is_safe(), is_one_off, "{second} s after batch {nth}, {is_refused}");
+            }
+        }
+        rig.run(36, |rig| rig.send("small", 100));
+        assert!(rig.is_safe());
+    }
+}
