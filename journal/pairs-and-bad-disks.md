@@ -13,11 +13,11 @@ files, refusals, clocks, and the store's memory of a pair. [How a pair works](..
 
 After a real loss of power the note can be as old as the kernel's writeback, about 30 s, and the state then bounds it at 5 s as before. So it helps most where the machine stayed up, or the damage came later.
 
-## A snapshot of the whole disk cannot be noticed
+## A snapshot of the whole disk cannot be noticed from inside
 
 Take a pair in sync, and a snapshot of member a's disk. No coordinator runs. In one history the pair then takes no batch, and in the other it takes 150. Both members lose power. Member a starts on the snapshot, a coordinator starts, and b stays down.
 Every byte that a and the coordinator can read is the same in both. In the first, the right answer is to go on, and that is the ordinary case of one machine that does not come back. Reporting a doubt there would hold back every page of the site for a window, so the pair goes on.
-`an_old_disk_that_goes_on_before_it_has_heard_anyone_is_found_to_lose_a_batch` shows the second history. What can be done is to count the batches again when b returns.
+`an_old_disk_that_goes_on_before_it_has_heard_anyone_is_found_to_lose_a_batch` shows the second history. What can be done is to count the batches again when b returns, and to [ask the shippers](bugs/snapshot-of-a-whole-disk-is-trusted.md).
 
 ## Counting batches again
 
@@ -36,7 +36,7 @@ A tester found that a member which returned after the log had aged deleted its e
 and a follower takes the batches that it had confirmed beyond that for strays. Batches that had already left the returning member's own log do not come back.
 
 A single last group that the active member lacks is still dropped, unless it is in a hole. It may have been refused.
-The doubt is not withdrawn when the batches are back, since nothing shows that the partner had them all. It ends with the window, or with `accept-loss`.
+The doubt at first stayed when the batches were back. It [now ends](bugs/loss-outlasts-its-batches-return.md) if the partner can show that it had them all.
 
 ## Files that something else has changed
 

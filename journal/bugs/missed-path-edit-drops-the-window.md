@@ -19,5 +19,9 @@ A checkpoint that was taken and not yet written is dropped as the site learns of
 
 **Cost.** The rule still says `lacks_field` until the misread batches have left its window, and pages on the rest. The file `misread` has the first position of each entry appended, and a checkpoint has the stretches appended. a8ed07c0 ignores both, so after a return to it such a rule counts the misread batches of a checkpoint.
 
+**Two edits.** A tester of this fix cut a site off through an edit of `x` and a later one of `y`. Twenty good records of `y` between them were dropped, and nobody was paged, since the order had one tick for all fields.
+The store now keeps which fields each edit moved, and the order has each field's own tick appended. An edit that an earlier release stored names none, and stands for all.
+The tests are `a_site_that_misses_two_edits_keeps_the_second_field_up_to_its_own_edit` and `a_field_is_misread_from_its_own_first_edit_unless_an_earlier_one_names_no_fields`.
+
 **What is left.** A site that runs cut off from the leader saves checkpoints, which mix misread batches into the sums. The rules that read the field then lose their earlier sums, as before. Undoing that takes the checkpoint from before the edit, and all of the log since.
 `a_missed_edit_of_a_path_costs_no_earlier_sums_although_a_checkpoint_has_followed_it` is expected to fail. Sums that are read from the log again, as for a rule that is edited later, also begin after the stretch.

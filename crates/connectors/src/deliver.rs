@@ -41,6 +41,7 @@ pub struct Answer {
     #[serde(default)]
     errors: Vec<Problem>,
     pub longest_interval_ms: Option<u64>,
+    receipt: Option<String>,
     /// Whether a rule has a use for records of the weight 0.
     #[serde(default)]
     pub counts_lines: bool,
@@ -165,7 +166,8 @@ impl Shipper {
             };
             let error = match self.call(ANSWER_TIMEOUT, request).await {
                 Ok(response) => {
-                    if let Some(answer) = read(response).await {
+                    if let Some(answer) = read::<Answer>(response).await {
+                        self.receipt.clone_from(&answer.receipt);
                         self.note_outcome(None);
                         return Ok(Reply::Taken(answer));
                     }

@@ -85,6 +85,8 @@ pub struct Shipper {
     /// The second of those.
     pub trail_ms: u64,
     pub metrics: Vec<String>,
+    /// That of the last batch which the site has taken. It shows a site that has since gone back to an old disk.
+    pub receipt: Option<String>,
     /// The largest body that the site is known to take.
     pub max_bytes: usize,
     complaint: Option<String>,
@@ -132,6 +134,7 @@ impl Shipper {
             follows,
             every_ms,
             trail_ms: 0,
+            receipt: None,
             metrics,
             max_bytes,
             complaint,
@@ -225,6 +228,7 @@ impl Shipper {
             .extend_pairs(notice.lost_since_ms.map(|since_ms| ("gap_ms", age(since_ms))))
             .extend_pairs(self.replaces.iter().filter(|it| **it != self.name).map(|it| ("replaces", it)))
             .extend_pairs(self.metrics.iter().map(|metric| ("metric", metric)))
+            .extend_pairs(self.receipt.iter().map(|it| ("receipt", it)))
             .extend_pairs(is_leaving.then_some(("leaving", "true")))
             .finish()
     }

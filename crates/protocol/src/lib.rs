@@ -48,7 +48,7 @@ pub use status::{
     Status, Unseen,
 };
 pub use store::generation::{FleetId, Generation, Origin, Recall, Recollection, Review, Witnessed};
-pub use store::lineage::{Edition, Lineage};
+pub use store::lineage::{Edition, Lineage, MisreadSince};
 pub use sums::gaps::{Caveat, Gap, GapKind, Gaps, Part, Uncovered};
 pub use sums::group_sums::{
     Dictionary, GroupKeys, GroupSums, Integers, KeyBits, KeyFilter, PagedIntegers, Reserve, Row,

@@ -120,15 +120,19 @@ impl RuleSet {
         self.with_rules(self.fields.clone(), rules.map(|(_, rule)| rule.clone()).collect())
     }
 
-    /// The names of the fields that both sets have, and read from different paths.
+    /// Stands among the names of fields for the `weight_field`.
+    pub const WEIGHT: &str = "(weight)";
+
+    /// The names of the fields that both sets have, and read from different paths. The [weight](Self::WEIGHT) is one.
     pub fn fields_read_otherwise_by(&self, other: &Self) -> Vec<String> {
         let differs = |own: &&Field| other.fields.iter().any(|it| it.name == own.name && it.path != own.path);
-        self.fields.iter().filter(differs).map(|field| field.name.clone()).collect()
+        let weight = (self.weight_field() != other.weight_field()).then(|| Self::WEIGHT.into());
+        self.fields.iter().filter(differs).map(|field| field.name.clone()).chain(weight).collect()
     }
 
     /// Whether both sets take a record's weight, and the fields that they share, from the same places.
     pub fn reads_like(&self, other: &Self) -> bool {
-        self.weight_field() == other.weight_field() && self.fields_read_otherwise_by(other).is_empty()
+        self.fields_read_otherwise_by(other).is_empty()
     }
 
     /// What can be made of its batches if the columns of these fields are not to be believed. Those lose their names, and the

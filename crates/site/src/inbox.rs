@@ -91,10 +91,16 @@ pub struct Requests {
     /// Rules that a coordinator has told a site that is no member.
     pub seed: Option<Arc<RuleSet>>,
     /// The first leader's rules, if they read a field otherwise than the site has, and since when that may have been so.
-    pub corrected_seed: Option<(Arc<RuleSet>, Tick)>,
+    pub corrected_seed: Option<(Arc<RuleSet>, safezone_protocol::MisreadSince)>,
     pub auditable: Vec<Arc<RuleSet>>,
     pub renew_log: Option<LogId>,
     pub lost_through: Option<Tick>,
+    /// Sources' word of batches beyond where the log ended as this engine started, each with the tick of that start.
+    pub lacked: Vec<(crate::receipts::Acknowledged, Tick)>,
+    /// The partner has acknowledged batches through this tick that the log lacks.
+    pub strays_through: Option<Tick>,
+    /// Every batch of the [loss](crate::state::Awaited) through this tick is in a sealed tick again.
+    pub made_good: Option<Tick>,
     pub accepted_loss: Option<Tick>,
     pub heard: Option<Predecessor>,
     pub stop: bool,

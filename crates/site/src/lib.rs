@@ -33,6 +33,7 @@ mod owner;
 mod pair;
 mod port;
 mod query;
+mod receipts;
 mod recovery;
 mod rejections;
 mod reserve_file;

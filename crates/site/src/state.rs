@@ -76,8 +76,15 @@ pub struct State {
     /// Those of them that no checkpoint had counted, so that a partner's copy of their batches can be taken again.
     #[serde(default)]
     pub uncounted: Vec<RangeInclusive<u64>>,
+    /// The latest loss, if a partner may have all of its batches.
+    pub awaited: Option<Awaited>,
+    /// A loss through this tick has been made good, although a checkpoint may still have its gap.
+    pub made_good: Option<Tick>,
     /// While a member of a pair goes on alone: its tenure, and where its log ended as that began.
     pub parted: Option<(Epoch, u64)>,
+    /// Whether the store had it alone before its disk knew. If that disk is a snapshot, it has lost batches that no partner had.
+    #[serde(default)]
+    pub may_have_parted_earlier: bool,
     /// An operator has given up the input that was lost up to this tick.
     pub accepted_loss: Option<Tick>,
     /// The first start since a leader last acknowledged a report.
@@ -112,6 +119,17 @@ pub struct State {
     /// It is saved before the batches that add to it.
     #[serde(default)]
     pub excess: Excess,
+}
+
+/// A loss that ends once a partner has handed in all of its batches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Awaited {
+    /// Its last tick, by which the partner names it. There is none while only a source has told of it.
+    pub through: Option<Tick>,
+    /// Its positions, if it is damage that has taken them.
+    pub holes: Vec<RangeInclusive<u64>>,
+    /// What [`State::lost`] would be without it.
+    others: Option<Place>,
 }
 
 impl State {
@@ -156,7 +174,9 @@ impl State {
     pub fn move_ticks(&mut self, moved: impl Fn(Tick) -> Tick) {
         let starts = self.unheard_start.iter_mut().chain(self.later_starts.iter_mut()).map(|it| &mut it.tick);
         let places = self.removed.iter_mut().chain(&mut self.lost).map(|it| &mut it.tick);
-        starts.chain(places).chain(&mut self.edits).for_each(|tick| *tick = moved(*tick));
+        let others = self.edits.iter_mut().chain(&mut self.made_good);
+        starts.chain(places).chain(others).for_each(|tick| *tick = moved(*tick));
+        self.awaited = None;
         self.refused_gaps = self.refused_gaps.iter().map(|gap| gap.moved(&moved)).collect();
         self.rejections.move_ticks(&moved);
         self.excess.move_ticks(moved);
@@ -181,9 +201,39 @@ impl State {
     }
 
     pub fn note_loss(&mut self, loss: Place) {
-        let known = self.lost.unwrap_or_default();
-        self.lost =
-            Some(Place { tick: loss.tick.max(known.tick), position: loss.position.max(known.position) });
+        for lost in self.awaited.iter_mut().map(|it| &mut it.others).chain([&mut self.lost]) {
+            let known = lost.unwrap_or_default();
+            *lost =
+                Some(Place { tick: loss.tick.max(known.tick), position: loss.position.max(known.position) });
+        }
+    }
+
+    /// Notes a loss that a partner may make good. Any earlier one then stays, unless it is the same end of the log.
+    pub fn await_loss(&mut self, loss: Place, holes: Vec<RangeInclusive<u64>>) {
+        let same = self.awaited.take().filter(|it| it.through.is_none() && holes.is_empty());
+        let others = same.map_or(self.lost, |it| it.others);
+        self.note_loss(loss);
+        self.awaited = Some(Awaited { through: Some(loss.tick), holes, others });
+    }
+
+    /// A source was told of batches that the log lacked as an engine `started`.
+    pub fn await_end(&mut self, started: Tick) {
+        let (others, _) = (self.lost, self.awaited.take());
+        self.note_loss(Place { tick: started, position: 0 });
+        self.awaited = Some(Awaited { through: None, holes: Vec::new(), others });
+    }
+
+    /// Whether a loss of this tick's input has been made known, whatever became of that.
+    pub fn knows_of_loss(&self, tick: Tick) -> bool {
+        Some(tick) <= self.lost.map(|lost| lost.tick).max(self.accepted_loss).max(self.made_good)
+    }
+
+    /// All the batches of the awaited loss count again.
+    pub fn make_good(&mut self) {
+        if let Some(Awaited { others, .. }) = self.awaited.take() {
+            let lost = std::mem::replace(&mut self.lost, others);
+            self.made_good = self.made_good.max(lost.map(|lost| lost.tick));
+        }
     }
 }
 

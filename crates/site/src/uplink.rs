@@ -10,7 +10,7 @@ use safezone_protocol::message::lookup::{Answer, Found, Lookup, Question};
 use safezone_protocol::message::{FromSite, Order, Report, ToSite};
 use safezone_protocol::site::{Output, Site};
 use safezone_protocol::{
-    Caveat, CoordinatorId, Edition, Now, SealedTick, TICK_MS, Tick, Workers, source_lists,
+    Caveat, CoordinatorId, Edition, MisreadSince, Now, SealedTick, TICK_MS, Tick, Workers, source_lists,
 };
 use safezone_rules::RuleSet;
 use tokio::sync::{mpsc, watch};
@@ -46,10 +46,10 @@ enum Event {
 }
 
 /// Whether the rules that have read the site's latest batches were the fleet's at the time.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 enum Seed {
-    /// The next leader's rules will tell. They were until this tick.
-    Unchecked(Tick),
+    /// The next leader's rules will tell. They were until then.
+    Unchecked(MisreadSince),
     /// It has been turned away as no member, so it was told of no edit.
     Outside,
     Checked,
@@ -95,7 +95,11 @@ pub async fn run(
         let mut uplink = Uplink {
             shared: Arc::clone(&shared),
             rules: Arc::clone(&boot.rules),
-            seed: if boot.edition.is_none() { Seed::Unchecked(Tick(0)) } else { Seed::Checked },
+            seed: if boot.edition.is_none() {
+                Seed::Unchecked(MisreadSince::all(Tick(0)))
+            } else {
+                Seed::Checked
+            },
             queries: Queries::new(&shared, boot.incarnation),
             site: Site::new(boot).with_workers(WORKERS),
             mirror: mirror.clone(),
@@ -267,17 +271,20 @@ impl Uplink {
     fn note_order(&mut self, order: &Order) {
         lock(&self.shared.intake).sources.meet_leader();
         let own_since = self.edition.borrow().map(|own| own.since);
-        let unchecked = Seed::Unchecked(own_since.map_or(Tick(0), |own| order.misread_since.unwrap_or(own)));
+        let unchecked = || {
+            let missed = order.misread_since.as_deref().cloned().filter(|_| own_since.is_some());
+            Seed::Unchecked(missed.unwrap_or_else(|| MisreadSince::all(own_since.unwrap_or_default())))
+        };
         // A store that has gone backward turns sites away too, and their rules are then the newer ones.
         if self.seed == Seed::Outside {
             let is_newer = own_since.is_none_or(|own| own < order.edition.since);
-            self.seed = if is_newer { unchecked } else { Seed::Checked };
+            self.seed = if is_newer { unchecked() } else { Seed::Checked };
         }
         if self.seed == Seed::Checked
             && order.rules_digest != self.rules.digest()
-            && self.has_missed(order.misread_since.unwrap_or(order.edition.since))
+            && self.has_missed(order.misread_since.as_ref().map_or(order.edition.since, |it| it.first))
         {
-            self.seed = unchecked;
+            self.seed = unchecked();
         }
         if matches!(self.seed, Seed::Unchecked(_)) && order.rules_digest == self.rules.digest() {
             self.seed = Seed::Checked;
@@ -291,7 +298,7 @@ impl Uplink {
     }
 
     fn check_seed(&mut self, rules: &Arc<RuleSet>) {
-        let Seed::Unchecked(since) = self.seed else { return };
+        let Seed::Unchecked(since) = self.seed.clone() else { return };
         self.seed = if self.rules.reads_like(rules) {
             Seed::Checked
         } else {

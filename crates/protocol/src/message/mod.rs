@@ -78,8 +78,8 @@ pub struct Order {
     pub edition: Edition,
     /// Whether the leader has seen the site's own edition, and found that its store does not lack it.
     pub replaces_edition: bool,
-    /// The first edit of a `path` or of the `weight_field` since that edition.
-    pub misread_since: Option<Tick>,
+    /// The edits of a `path` or of the `weight_field` since that edition.
+    pub misread_since: Option<Box<crate::MisreadSince>>,
     /// As in [`ToSite::Witness`].
     pub stored: Witnessed,
     /// The version of the plan. It counts from 1 in each term.

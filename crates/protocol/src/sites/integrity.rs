@@ -2,7 +2,7 @@
 
 use crate::message::{LogRepair, Process, Report};
 use crate::store::HighWaterMark;
-use crate::{LogId, Tick};
+use crate::{Epoch, LogId, Tick};
 
 /// A process's first report may be of a tick that is this long before its start, since it seals the last few again.
 const RESEALED_TICKS: u64 = 30;
@@ -55,9 +55,18 @@ impl LogIntegrity {
         let boot_position = since_mark.map(|start| start.position).fold(process.boot_position, u64::min);
         let started_short = incarnation != known.incarnation && boot_position < known.position;
         let has_shrunk = through > known.tick && position < known.position;
-        let rolled_back = log == known.log && (started_short || has_shrunk || has_forked(process, known));
+        let is_older = started_short || has_shrunk || has_forked(process, known);
+        let rolled_back = log == known.log && is_older;
+        // A member that renames its log for damage reports that loss itself, for as long as its partner has not made it good.
+        let is_same_disk = process.last_heard.is_some_and(|last| last.incarnation == known.incarnation);
+        let is_own_loss = tenure > Epoch(0)
+            && tenure == known.tenure
+            && incarnation != known.incarnation
+            && is_same_disk
+            && !is_older
+            && process.lost_through > Tick(0);
         let mut lost_through = known.lost_through;
-        if rolled_back || log != known.log {
+        if rolled_back || (log != known.log && !is_own_loss) {
             // The log may have taken input right up to the start of this process, unless an earlier one was told better.
             let is_dated = !rolled_back && (known.tick..process.boot_tick).contains(&process.lost_through);
             let tick = if is_dated { process.lost_through } else { process.boot_tick.max(known.tick) };

@@ -70,7 +70,7 @@ pub(crate) struct Addressee {
     /// Whether it is known not to have followed an edit that the store lacks.
     pub replaces_edition: bool,
     /// See [`Order::misread_since`](crate::message::Order::misread_since).
-    pub misread_since: Option<Tick>,
+    pub misread_since: Option<Box<crate::MisreadSince>>,
     pub repair: Option<LogRepair>,
 }
 
@@ -272,7 +272,10 @@ impl SiteProgress {
             needs_rules: self.rules_digest.is_some_and(|digest| digest != rules.digest()),
             has_unknown_rules: self.rules_digest.is_some_and(|digest| !expected.knows(digest)),
             replaces_edition,
-            misread_since: self.edition.and_then(|edition| expected.lineage.misread_since(edition)),
+            misread_since: self
+                .edition
+                .and_then(|edition| expected.lineage.misread_since(edition))
+                .map(Box::new),
             repair: self.confirmed.incarnation.and_then(repair),
         }
     }

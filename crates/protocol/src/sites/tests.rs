@@ -314,6 +314,22 @@ fn only_the_process_with_the_short_log_is_told_to_repair_it() {
     assert_eq!((repair.incarnation, repair.renew), (2, Some(LogId(7))));
 }
 
+#[test]
+fn a_member_that_renames_its_log_for_damage_is_left_to_report_that_loss_unless_the_log_is_short_too() {
+    for (tenure, position, heard, is_noted) in
+        [(2, 5, 1, false), (2, 4, 1, true), (2, 5, 9, true), (0, 5, 1, true)]
+    {
+        let (mut coordinator, tenure) = (Coordinator::new(), crate::Epoch(tenure));
+        assert!(coordinator.hears(1000, Process { tenure, ..process(1, 0, 0) }, 5));
+        coordinator.tracker.probe_sent(at(1500), SITE);
+        let last_heard = Some(crate::message::Predecessor { incarnation: heard, boot_tick: at(0).tick() });
+        let new = Process { tenure, last_heard, lost_through: at(500).tick(), ..process(2, 2000, position) };
+        let report = Report { log: LogId(8), ..coordinator.report(2100, new, position) };
+        assert!(coordinator.takes(2100, &report));
+        assert_eq!(coordinator.tracker.marks(at(2100))[&SITE].lost_through.is_some(), is_noted);
+    }
+}
+
 /// The log had reached 5 at 1 s, and stood at 4 when it was started at 2 s.
 #[test]
 fn a_log_that_was_put_back_is_noticed_after_it_has_grown_and_been_started_again() {

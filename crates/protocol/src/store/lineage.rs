@@ -62,6 +62,27 @@ impl Edition {
     }
 }
 
+/// Since when a site has been reading its records otherwise than the fleet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MisreadSince {
+    /// The first edit of a `path` or of the `weight_field` that it has missed.
+    pub first: Tick,
+    /// The first edit of each field that was still read rightly after that one.
+    pub by_field: BTreeMap<String, Tick>,
+}
+
+impl MisreadSince {
+    /// Any field may have been misread since this tick.
+    pub fn all(first: Tick) -> Self {
+        Self { first, by_field: BTreeMap::new() }
+    }
+
+    /// That of one field.
+    pub fn of(&self, field: &str) -> Tick {
+        self.by_field.get(field).copied().unwrap_or(self.first)
+    }
+}
+
 /// What a store may have lost of the fleet, beside any rules.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct FleetLoss {
@@ -85,8 +106,8 @@ pub struct Lineage {
     pub generation: Generation,
     /// The last is the one in force. A store that has had no edit lists none.
     pub editions: Vec<Edition>,
-    /// When a field's `path` or the `weight_field` was edited, the oldest first.
-    pub reading_edits: Vec<Tick>,
+    /// When a field's `path` or the `weight_field` was edited, the oldest first, and which fields that was. An earlier release named none.
+    pub reading_edits: Vec<(Tick, Vec<String>)>,
     /// Any edition from before this tick counts as known.
     pub known_before: Tick,
     /// The latest edition that sites run and the store lacks, with one such site. While there is one, the store is behind.
@@ -186,15 +207,21 @@ impl Lineage {
             .map_or(Tick(0), |pair| pair[1].since)
     }
 
-    /// Records are to be read otherwise from this tick on.
-    pub(crate) fn note_reading_edit(&mut self, tick: Tick) {
-        self.reading_edits.push(tick);
+    /// These fields are to be read otherwise from this tick on.
+    pub(crate) fn note_reading_edit(&mut self, tick: Tick, fields: Vec<String>) {
+        self.reading_edits.push((tick, fields));
         self.reading_edits.drain(..self.reading_edits.len().saturating_sub(EDITIONS_MAX));
     }
 
     /// Since when a site that follows this edition has been reading its records otherwise than the fleet, if it has.
-    pub(crate) fn misread_since(&self, edition: Edition) -> Option<Tick> {
-        self.reading_edits.iter().copied().find(|tick| *tick > edition.since)
+    pub(crate) fn misread_since(&self, edition: Edition) -> Option<MisreadSince> {
+        let missed = self.reading_edits.iter().filter(|(tick, _)| *tick > edition.since);
+        let mut since = MisreadSince::all(missed.clone().next()?.0);
+        for (tick, fields) in missed.take_while(|(_, fields)| !fields.is_empty()) {
+            fields.iter().for_each(|name| _ = since.by_field.entry(name.clone()).or_insert(*tick));
+        }
+        since.by_field.retain(|_, tick| *tick > since.first);
+        Some(since)
     }
 
     /// A maintenance has been cut short, or a rule's earlier version has ceased to decide. Were the store to lose that, it would
@@ -252,6 +279,16 @@ mod tests {
 
     fn edition(since: u64, digest: u64) -> Edition {
         Edition { since: Tick(since), digest, ..Edition::default() }
+    }
+
+    #[test]
+    fn a_field_is_misread_from_its_own_first_edit_unless_an_earlier_one_names_no_fields() {
+        let mut lineage = Lineage::default();
+        for (tick, names) in [(5, "y"), (10, "x"), (20, "x y"), (30, "y"), (40, ""), (50, "z")] {
+            lineage.note_reading_edit(Tick(tick), names.split_whitespace().map(Into::into).collect());
+        }
+        let since = lineage.misread_since(edition(7, 1)).unwrap();
+        assert_eq!(["x", "y", "z"].map(|field| since.of(field).0), [10, 20, 10]);
     }
 
     fn edit(lineage: &mut Lineage, edition: Edition) {

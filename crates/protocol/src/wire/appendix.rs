@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use super::WireError;
 use super::field::{Reader, Writer};
-use crate::Witnessed;
 use crate::message::{FromSite, PeerMessage, Report, RuleIndex, ToSite};
 use crate::sums::gaps::size_codes;
+use crate::{MisreadSince, Witnessed};
 
 const LATER_STARTS: u8 = 2;
 const GAP_SIZES: u8 = 3;
@@ -18,6 +18,7 @@ const RECOVER_AT: u8 = 22;
 const TENURE: u8 = 23;
 const TAKES_PARTS: u8 = 49;
 const HASHES: u8 = 53;
+const MISREAD_FIELDS: u8 = 54;
 const GOODBYE: u8 = 61;
 
 /// The appended fields of a message.
@@ -123,13 +124,14 @@ impl Appendix for ToSite {
         match self {
             Self::Order(order) => {
                 order.stored.put_appendix(writer);
-                writer.append(MISREAD_SINCE, &order.misread_since);
+                writer.append(MISREAD_SINCE, &order.misread_since.as_ref().map(|it| it.first));
                 let numbers =
                     order.ledgers.iter().filter_map(|(rule, it)| Some((*rule, it.terms.recover_at?)));
                 writer.append(RECOVER_AT, &BTreeMap::from_iter(numbers));
                 let ledgers = order.ledgers.iter().filter(|(_, it)| it.takes_parts);
                 writer.append(TAKES_PARTS, &Vec::from_iter(ledgers.map(|(rule, _)| *rule)));
                 writer.append(HASHES, &order.hashes);
+                order.misread_since.iter().for_each(|it| writer.append(MISREAD_FIELDS, &it.by_field));
             }
             Self::Witness(stored) => stored.put_appendix(writer),
             _ => {}
@@ -140,7 +142,7 @@ impl Appendix for ToSite {
         match self {
             Self::Order(order) => {
                 order.stored.get_appendix(reader)?;
-                order.misread_since = reader.appended(MISREAD_SINCE, Reader::section)?;
+                let first: Option<_> = reader.appended(MISREAD_SINCE, Reader::section)?;
                 let numbers: BTreeMap<RuleIndex, f64> = reader.appended(RECOVER_AT, Reader::section)?;
                 order
                     .ledgers
@@ -154,6 +156,8 @@ impl Appendix for ToSite {
                     .iter_mut()
                     .for_each(|(rule, it)| it.takes_parts = rules.binary_search(rule).is_ok());
                 order.hashes = reader.appended(HASHES, |it| it.section_list(Reader::section))?;
+                let by_field = reader.appended(MISREAD_FIELDS, Reader::section)?;
+                order.misread_since = first.map(|first| Box::new(MisreadSince { first, by_field }));
                 Ok(())
             }
             Self::Witness(stored) => stored.get_appendix(reader),

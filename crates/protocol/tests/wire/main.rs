@@ -131,7 +131,9 @@ fn what_restores_and_missed_edits_add_follows_the_released_bytes_and_passes_a_st
         panic!("those are an order and a report");
     };
     let released = [send([ToSite::Order(order.clone())]), send([FromSite::Report(report.clone())])].concat();
-    (order.misread_since, order.ledgers[0].1.terms.recover_at) = (Some(Tick(7)), Some(0.05));
+    let misread =
+        safezone_protocol::MisreadSince { first: Tick(7), by_field: [("y".into(), Tick(9))].into() };
+    (order.misread_since, order.ledgers[0].1.terms.recover_at) = (Some(misread.into()), Some(0.05));
     report.ledgers[0].1.has_recover_at = true;
     assert!(send([ToSite::Order(order.clone())])[0].starts_with(&released[0]));
     assert!(send([FromSite::Report(report.clone())])[0].starts_with(&released[1]));

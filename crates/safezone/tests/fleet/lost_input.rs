@@ -58,3 +58,30 @@ async fn an_accepted_loss_is_named_in_cuts_outlasts_restarts_and_excuses_no_late
         audit(&cluster, epoch);
     }
 }
+
+#[tokio::test]
+async fn a_source_shows_a_site_that_its_disk_is_old_although_no_coordinator_knows_better() {
+    for is_put_back in [false, true] {
+        let mut cluster = Cluster::start(Spec::new(BINARY, CONFIG, 1)).await.unwrap();
+        let (site, query) = (Node::Site(0), "source=web&every_ms=600000");
+        let (data, copy) = (cluster[site].entry.data.clone(), cluster.dir().join("snapshot"));
+        until(&cluster, Value::Null).await;
+        [COORDINATOR, site].into_iter().for_each(|node| cluster[node].kill());
+        assert!(std::process::Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+        cluster.restart(site).await.unwrap();
+        let post = cluster.http().post(format!("{}/v1/records?{query}", cluster.url(site)));
+        let answer: Value =
+            post.json(&json!([{"customer": "acme"}])).send().await.unwrap().json().await.unwrap();
+        cluster[site].kill();
+        if is_put_back {
+            cluster.wipe(site).unwrap();
+            std::fs::rename(&copy, &data).unwrap();
+        }
+        cluster.restart(site).await.unwrap();
+        let query = format!("{query}&receipt={}", answer["receipt"].as_str().unwrap());
+        let post = cluster.http().post(format!("{}/v1/records?{query}", cluster.url(site)));
+        post.json(&json!([{"customer": "acme"}])).send().await.unwrap().error_for_status().unwrap();
+        cluster.restart(COORDINATOR).await.unwrap();
+        until(&cluster, if is_put_back { json!("lost_input") } else { Value::Null }).await;
+    }
+}

@@ -22,6 +22,7 @@ use crate::inbox::{Inquiry, Outcome, Refusal, Submission};
 use crate::keys::{FlawCounts, Key, Receipt};
 use crate::lock;
 use crate::log::columns;
+use crate::receipts::Acknowledged;
 use crate::sources::{Claim, Delivery, KeyCounts, Lines};
 use crate::window::Pane;
 
@@ -60,6 +61,9 @@ pub struct Answer {
     /// in the rules' shortest window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_interval_ms: Option<u32>,
+    /// With `source`: what to give as `receipt` with its later requests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
     /// With `source`: whether a rule adds up `__line__`, and so a use for records of the weight 0.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub counts_lines: bool,
@@ -92,6 +96,7 @@ impl Answer {
             position,
             errors,
             longest_interval_ms: None,
+            receipt: None,
             counts_lines: false,
             series_fields: Vec::new(),
             times: None,
@@ -274,10 +279,13 @@ impl Api {
             };
             match outcome.await.map_err(|_| ApiError::unavailable("the site is stopping"))? {
                 Ok((log, receipt)) => {
+                    let Receipt { position, tick, .. } = receipt;
+                    let acknowledged = Acknowledged { log, started_ms: self.started_ms, position, tick };
                     return Ok((
                         format,
                         Answer {
                             longest_interval_ms,
+                            receipt: upload.claim.is_some().then(|| acknowledged.to_string()),
                             counts_lines,
                             series_fields,
                             times,

@@ -45,6 +45,8 @@ struct Document;
 
 struct Api {
     shared: Arc<Shared>,
+    /// When this engine started.
+    started_ms: u64,
     data: PathBuf,
     limits: Limits,
     room: body::Room,
@@ -63,8 +65,10 @@ pub fn router(
     limits: Limits,
     membership: safezone_net::link::Membership,
 ) -> Router {
+    let started_ms = lock(&shared.core).now().unix_ms;
     let api = Arc::new(Api {
         shared: Arc::clone(&shared),
+        started_ms,
         data: data.to_owned(),
         limits,
         room: body::Room::new(limits.max_bytes),

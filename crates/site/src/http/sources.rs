@@ -8,13 +8,14 @@ use axum::extract::{Query, State};
 use axum::http::{StatusCode, Uri};
 use safezone_ingest::TimeFields;
 use safezone_net::http::ApiError;
-use safezone_protocol::TICK_MS;
 use safezone_protocol::source_lists::MAX_SOURCES;
+use safezone_protocol::{TICK_MS, Tick};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Api;
 use crate::lock;
+use crate::receipts::Acknowledged;
 use crate::sources::{self, Claim, Delivery, Lines, Notice};
 
 /// The sources that the site waits for, by name. One that lags is `down`.
@@ -127,6 +128,11 @@ impl Api {
         else {
             return Ok(None);
         };
+        if let Some(receipt) = notice.receipt.as_deref().and_then(Acknowledged::parse)
+            && receipt.is_beyond(self.started_ms, lock(&self.shared.core).start.position)
+        {
+            self.shared.inbox.ask(|requests| requests.lacked.push((receipt, Tick::at(self.started_ms))));
+        }
         let (now, wall_ms) = (self.now(), safezone_net::now().unix_ms);
         let claim = lock(&self.shared.intake).sources.read(notice, now, wall_ms, has_batch);
         let full = format!("this site has {MAX_SOURCES} sources; retire those that are gone");
@@ -136,7 +142,7 @@ impl Api {
     /// A whole body is of no use, and stands for so many records. A named source's interval then stays uncovered, which says more.
     pub(super) fn note_refused_body(&self, uri: &Uri, records: u64) {
         if !matches!(Notice::parse(uri.query().unwrap_or_default()), Ok(Some(_))) {
-            let (tick, lines) = (self.now().tick(), Some(Lines::default().with_flaws(records, 0)));
+            let (tick, lines) = (self.now().tick(), Some(Lines::refused(records)));
             lock(&self.shared.intake).sources.hear(tick, Delivery { lines, ..Delivery::default() });
         }
     }

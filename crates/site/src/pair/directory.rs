@@ -176,14 +176,21 @@ pub fn restore_state(data: &Path, progress: &Progress) -> io::Result<()> {
     Ok(())
 }
 
-/// Readies the state for an engine. `promised` is this process's last promise as a follower, if it has made one.
-pub fn prepare_to_serve(data: &Path, set: InSyncSet, promised: Option<Tick>) -> io::Result<()> {
+/// Readies the state for an engine. `promised` is this process's last promise as a follower, if it has made one. A member that
+/// `was_alone_unawares` has found itself alone in a set that its disk did not know.
+pub fn prepare_to_serve(
+    data: &Path,
+    set: InSyncSet,
+    promised: Option<Tick>,
+    was_alone_unawares: bool,
+) -> io::Result<()> {
     let mut state = StateFile::open(&data.join(STATE_FILE))?;
     let lead_ticks = if state.get().is_of_this_boot() { PROMISE_LEAD_TICKS } else { 0 };
     let earlier = || recovery::last_sealed(state.get(), safezone_net::machine_now()) + lead_ticks;
     let promised = promised.unwrap_or_else(earlier);
     state.save(|state| {
         state.open = state.open.max(promised + 1);
+        state.may_have_parted_earlier |= was_alone_unawares;
         // The lost disk gave out positions that this log will give out again.
         if let Some(tick) = set.lost_through.filter(|tick| Some(*tick) > state.lost.map(|lost| lost.tick)) {
             state.renew_log();

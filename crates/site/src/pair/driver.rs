@@ -60,6 +60,8 @@ pub struct Driver {
     watchdog: Watchdog,
     /// What each coordinator that is linked has last announced.
     announcements: Vec<Option<Announcement>>,
+    /// The set that the store had when this process first heard it, if that was news to its disk.
+    first_news: Option<Option<InSyncSet>>,
     link: Option<Link>,
     links_made: u64,
     /// The feed or the follower on that link.
@@ -88,7 +90,8 @@ impl Driver {
         asks: Vec<Asks>,
         events: Events,
     ) -> Self {
-        lock(&front.standby.progress).position = position;
+        let may_be_old = kept.get().saved.former.is_some() && !kept.get().is_only_damaged;
+        *lock(&front.standby.progress) = Progress { position, may_be_old, ..Progress::default() };
         let mender = Arc::new(Mender::new(front.clone(), may_have_holes));
         Self {
             announcements: vec![None; site.args.coordinators.len()],
@@ -103,6 +106,7 @@ impl Driver {
             asks,
             kept: Arc::new(Mutex::new(kept)),
             mender,
+            first_news: None,
             link: None,
             links_made: 0,
             copying: None,
@@ -205,6 +209,9 @@ impl Driver {
         // Some copies of the store may lag.
         let age = |it: &Announcement| (it.era, it.set.map(|set| set.generation));
         let latest = self.announcements.iter().flatten().copied().max_by_key(age);
+        if let Some(Announcement { set, .. }) = latest {
+            self.first_news.get_or_insert(set.filter(|_| set != self.member.word().saved.set));
+        }
         let tenure = |set: Option<InSyncSet>| set.map(|set| set.tenure);
         let is_stopping = self.stop_by.is_some() && self.service.is_some() && self.member.partner().is_some();
         self.is_succession_due = (is_stopping || self.watchdog.partner_health() == Health::Stopping)
@@ -336,7 +343,9 @@ impl Driver {
             let progress = lock(&self.front.standby.progress).clone();
             let (url, head_start) = (self.url.clone(), self.head_start.take());
             let mirror = Arc::new(Mirror::new(set.tenure, self.is_awaited, progress.position));
-            let start = Start { set, url, progress, head_start, mender: self.mender.clone() };
+            let was_alone_unawares = self.first_news == Some(Some(set)) && set.standby.is_none();
+            let start =
+                Start { set, was_alone_unawares, url, progress, head_start, mender: self.mender.clone() };
             Service::start(runtime, mirror.clone(), move || start.recover(&site, mirror), events)
         };
         self.service = Some(service?);

@@ -224,7 +224,7 @@ pub fn run(
         copier.note_receipt(&receipt);
         if let Some(tick) = receipt.lost_through.map(|tick| tick.min(now.tick())) {
             tracing::error!(through_tick = %tick, "the partner had acknowledged batches that this log lacks");
-            shared.inbox.ask(|requests| requests.lost_through = requests.lost_through.max(Some(tick)));
+            shared.inbox.ask(|requests| requests.strays_through = requests.strays_through.max(Some(tick)));
         }
         let is_whole = is_settled && (is_level || shown.state.removed == removed());
         if is_complete && (is_level || (is_held && is_whole)) {

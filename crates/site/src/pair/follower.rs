@@ -13,7 +13,7 @@ use anyhow::{bail, ensure};
 use safezone_protocol::{LogId, Now, Tick};
 
 use super::message::{End, FileStep, Held, Message, News, Receipt, Round};
-use super::{directory, files, links, strays};
+use super::{directory, files, links, strays, whole};
 use crate::files::{is_full, is_in_place};
 use crate::log::format::{BatchGroup, Contents};
 use crate::log::{Place, Segment, frame, reached};
@@ -39,6 +39,8 @@ pub struct Progress {
     pub cuts: u64,
     /// Whether the last link ended for want of room.
     pub was_full: bool,
+    /// Whether this process began on a copy of its directory, whose log may end too early.
+    pub may_be_old: bool,
 }
 
 /// Writes the log and the state.
@@ -233,8 +235,14 @@ impl Follower {
         let (sent, rules) = news.map(|it| (it.state, it.rules_source)).unzip();
         sent.as_ref().filter(|_| !self.has_state).map_or(Ok(()), |sent| self.cut_old_strays(sent))?;
         let (own, has_state) = (self.state.get(), self.has_state);
-        let lost_through =
-            strays::compare(&self.data, sent.as_ref().unwrap_or(own), own.before_guess.is_some())?;
+        let first = sent.as_ref().filter(|sent| !has_state && sent.is_akin_to(&own.log_ids()));
+        let filled = first.map(|sent| whole::holes_filled(&self.data, sent)).transpose()?.flatten();
+        let lack = strays::compare(&self.data, sent.as_ref().unwrap_or(own), own.before_guess.is_some())?;
+        let confirmed = Some(self.earlier.1).filter(|it| *it > 0 && !lock(&self.progress).may_be_old);
+        let made_good = match &lack {
+            Some(lack) => first.zip(confirmed).and_then(|(sent, last)| whole::end_filled(sent, lack, last)),
+            None => filled,
+        };
         if let Some(sent) = &sent {
             if !has_state && !sent.is_akin_to(&own.log_ids()) {
                 files::set_aside(&self.data, &files::COPIED)?;
@@ -246,6 +254,9 @@ impl Follower {
                 strays::take_uncounted(&self.data, &sent.uncounted)?;
                 lock(&self.progress).cuts += 1;
             }
+        }
+        if made_good.or(lack.as_ref().map(|it| it.through)).is_some() {
+            whole::save(&self.data, made_good)?;
         }
         rules.flatten().map_or(Ok(()), |source| save_rules(&self.data, &source))?;
         // A new state says for itself how far the active member has come, whose time may have been put back.
@@ -272,7 +283,7 @@ impl Follower {
         let progress = &mut *lock(&self.progress);
         (progress.position, progress.promised) = (end.position, Some(now.tick()));
         progress.sealed = Some((self.state.get().log, end.sealed));
-        Ok(lost_through)
+        Ok(lack.map(|it| it.through))
     }
 }
 

@@ -23,7 +23,7 @@ use super::files::{COPIED, PIECE_BYTES, is_sound};
 use super::front::{Front, Route};
 use super::links::PartnerChannel;
 use super::message::{Message, Patch};
-use super::strays;
+use super::{strays, whole};
 use crate::log::format::{BatchGroup, Contents};
 use crate::log::{Segment, frame, reached};
 use crate::state::{Slots, State};
@@ -206,8 +206,9 @@ impl Mender {
         Ok(())
     }
 
-    /// Has whichever member is active count the batches that this one has kept for it.
+    /// Has whichever member is active count the batches that this one has kept for it, and end its loss if those are all.
     async fn hand_in_strays(&self) -> anyhow::Result<()> {
+        let made_good = self.on_disk(|data| Ok(whole::read(data))).await?;
         for path in self.on_disk(strays::owed).await? {
             let (route, owed) = (self.front.route.borrow().clone(), path.clone());
             let file =
@@ -218,13 +219,21 @@ impl Mender {
                 Route::Partner(_) if self.front.standby.is_level() => {
                     ensure!(matches!(self.ask(&Message::Strays(file)).await?, (_, Message::Counted)));
                 }
-                Route::Partner(_) | Route::Hold(_) => break,
+                Route::Partner(_) | Route::Hold(_) => return Ok(()),
             }
             self.on_disk(move |_| files::remove_if_present(&path).and_then(|()| files::sync_parent(&path)))
                 .await?;
             tracing::warn!("batches that the active member had lost count again");
         }
-        Ok(())
+        let (Some(through), route) = (made_good, self.front.route.borrow().clone()) else { return Ok(()) };
+        match route {
+            Route::Own(own) => timeout(PATCH_PATIENCE, whole::make_good(&own.shared, through)).await?,
+            Route::Partner(_) if self.front.standby.is_level() => {
+                ensure!(matches!(self.ask(&Message::MadeGood(through)).await?, (_, Message::Counted)));
+            }
+            Route::Partner(_) | Route::Hold(_) => return Ok(()),
+        }
+        self.on_disk(|data| whole::save(data, None)).await
     }
 
     async fn fill(&self, mut hole: Hole) -> anyhow::Result<()> {
@@ -298,6 +307,12 @@ pub async fn answer(channel: &mut PartnerChannel, plea: Message, front: Arc<Fron
         Message::Strays(file) => {
             let Route::Own(own) = front.route.borrow().clone() else { bail!("this member is not active") };
             strays::count_again(&own.shared, &file).await.map(|()| Message::Counted)?
+        }
+        Message::MadeGood(through) => {
+            let Route::Own(own) = front.route.borrow().clone() else { bail!("this member is not active") };
+            timeout(PATCH_PATIENCE, whole::make_good(&own.shared, through))
+                .await
+                .map(|()| Message::Counted)?
         }
         _ => bail!("that begins no connection"),
     };

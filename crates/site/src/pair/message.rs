@@ -33,6 +33,8 @@ pub enum Message {
     Counted,
     /// A request whose body the standby could not read, for the active member to count and refuse.
     Unread(Request, Unread),
+    /// The sender has handed in every batch of the [loss](crate::state::Awaited) through this tick.
+    MadeGood(Tick),
 }
 
 /// Some frames of a segment, each with its offset, and the last batch in them. Its header comes too, if that is intact.

@@ -23,6 +23,7 @@ mod message;
 mod service;
 mod standby_api;
 mod strays;
+mod whole;
 
 use std::sync::Arc;
 
@@ -47,6 +48,7 @@ pub use self::{
     mending::{apply, holes, patch},
     message::Receipt,
     strays::{count_again, owed},
+    whole::read as made_good,
 };
 use crate::engine::{Engine, Setting};
 use crate::port::Port;

@@ -29,6 +29,7 @@ const DRAIN: Duration = Duration::from_millis(150);
 /// What a member brings to a spell that begins with a recovery.
 pub struct Start {
     pub set: InSyncSet,
+    pub was_alone_unawares: bool,
     pub url: String,
     pub progress: Progress,
     pub head_start: Option<HeadStart>,
@@ -37,10 +38,10 @@ pub struct Start {
 
 impl Start {
     pub fn recover(self, site: &Arc<Setting>, mirror: Arc<Mirror>) -> anyhow::Result<Engine> {
-        let Self { set, url, progress, head_start, mender } = self;
+        let Self { set, was_alone_unawares, url, progress, head_start, mender } = self;
         directory::restore_state(&site.args.data, &progress).with_context(|| site.args.cannot_open())?;
         site.runtime.block_on(mender.prepare_to_serve());
-        directory::prepare_to_serve(&site.args.data, set, progress.promised)
+        directory::prepare_to_serve(&site.args.data, set, progress.promised, was_alone_unawares)
             .with_context(|| site.args.cannot_open())?;
         let pairing = Pairing { mirror, head_start: head_start.and_then(HeadStart::take) };
         site.open(pairing)?.start(&url)

@@ -30,8 +30,16 @@ use crate::window::Pane;
 use crate::writer::{LOG_DIR, SET_ASIDE_DIR};
 use crate::{files, lock};
 
-const DIR: &str = "log.strays";
+pub const DIR: &str = "log.strays";
 const OWED: &str = "owed";
+
+/// Batches that the active member lacks and does not know of.
+pub struct Lack {
+    /// The last of their ticks.
+    pub through: Tick,
+    /// The positions of the groups that it will be given.
+    pub spans: Vec<RangeInclusive<u64>>,
+}
 
 /// Durably saves what a segment's file has beyond its `bytes`, and gives how many groups that is.
 pub fn save_cut(data: &Path, segment: &Segment) -> io::Result<usize> {
@@ -56,9 +64,9 @@ pub fn are_saved(data: &Path) -> bool {
     !matches!(files::version(&data.join(DIR)), Ok(None))
 }
 
-/// Compares what was cut with the log, which is now a copy of the one that has this `state`. Gives the last tick of any loss
+/// Compares what was cut with the log, which is now a copy of the one that has this `state`. Gives any loss
 /// which that state does not know of. If the batches `may_have_moved`, the same ones may have other ticks by now.
-pub fn compare(data: &Path, state: &State, may_have_moved: bool) -> io::Result<Option<Tick>> {
+pub fn compare(data: &Path, state: &State, may_have_moved: bool) -> io::Result<Option<Lack>> {
     if !are_saved(data) {
         return Ok(None);
     }
@@ -77,6 +85,7 @@ pub fn compare(data: &Path, state: &State, may_have_moved: bool) -> io::Result<O
         lacking.contains_key(&name(group))
             && if is_in_hole { is_in(&state.uncounted, group) } else { lacking.len() > 1 }
     };
+    let spans = spans_of(&cuts, is_owed)?;
     let aside = data.join(SET_ASIDE_DIR);
     if save_owed(data, &cuts, is_owed)? || lacking.len() > 1 {
         tracing::error!(copy = %aside.display(), "the active member's log lacks acknowledged batches; it will be given those that it has not counted");
@@ -88,7 +97,7 @@ pub fn compare(data: &Path, state: &State, may_have_moved: bool) -> io::Result<O
     cuts.iter().try_for_each(Segment::remove)?;
     // It stays while anything is owed.
     let _ = watched(|| fs::remove_dir(data.join(DIR)));
-    Ok(lost_through)
+    Ok(lost_through.map(|through| Lack { through, spans }))
 }
 
 /// Takes out of the log the batches that the active member has found damaged and has not counted. They will have new positions,
@@ -109,12 +118,12 @@ pub fn take_uncounted(data: &Path, uncounted: &[RangeInclusive<u64>]) -> io::Res
     Ok(())
 }
 
-fn is_in(holes: &[RangeInclusive<u64>], group: &BatchGroup<'_>) -> bool {
+pub fn is_in(holes: &[RangeInclusive<u64>], group: &BatchGroup<'_>) -> bool {
     holes.iter().any(|hole| hole.contains(&group.first))
 }
 
 /// The segments that may hold this position or a later one.
-fn log_from(data: &Path, position: Option<u64>) -> io::Result<Vec<Segment>> {
+pub fn log_from(data: &Path, position: Option<u64>) -> io::Result<Vec<Segment>> {
     let Some(position) = position else { return Ok(Vec::new()) };
     let mut segments = Segment::list(&data.join(LOG_DIR))?;
     Ok(segments.split_off(segments.partition_point(|it| it.first.position <= position).saturating_sub(1)))
@@ -127,6 +136,21 @@ fn for_each_group(segments: &[Segment], mut take: impl FnMut(&BatchGroup<'_>)) -
         Contents::parse(&bytes).groups.iter().for_each(&mut take);
     }
     Ok(())
+}
+
+/// The positions of some groups of these segments. Those behind a damaged header cannot be read, and are left out.
+pub fn spans_of(
+    segments: &[Segment],
+    is_wanted: impl Fn(&BatchGroup<'_>) -> bool,
+) -> io::Result<Vec<RangeInclusive<u64>>> {
+    let (mut bytes, mut spans) = (Vec::new(), Vec::new());
+    for segment in segments {
+        segment.read(&mut bytes)?;
+        let Contents { header, groups, .. } = Contents::parse(&bytes);
+        let wanted = groups.iter().filter(|group| header.is_some() && is_wanted(group));
+        spans.extend(wanted.map(|group| group.first..=group.span().last));
+    }
+    Ok(spans)
 }
 
 /// What tells a batch from another that has been given its position. It serves as the key of one that came without.

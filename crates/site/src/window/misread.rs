@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Window;
 
 /// Stands among the misread fields for the `weight_field`. Every sum has the weights in it, so every rule reads it.
-pub const WEIGHT: &str = "(weight)";
+pub const WEIGHT: &str = RuleSet::WEIGHT;
 
 /// Oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

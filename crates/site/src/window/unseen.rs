@@ -17,6 +17,11 @@ impl UnseenGaps {
         }
     }
 
+    /// Forgets a cause, unless it concerns a later tick than this.
+    pub fn forget(&mut self, cause: &Caveat, through: Tick) {
+        self.0.retain(|(known, tick)| known != cause || *tick > through);
+    }
+
     /// Takes in some more.
     pub fn merge(&mut self, Self(more): Self) {
         more.into_iter().for_each(|(cause, through)| self.note(cause, through));

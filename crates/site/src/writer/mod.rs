@@ -88,7 +88,7 @@ impl Writer {
             self.rewind()?;
             self.keep_state(&requests);
             requests.seed.map_or(Ok(()), |rules| self.reseed(rules))?;
-            requests.corrected_seed.map_or(Ok(()), |(rules, since)| self.correct_seed(rules, since))?;
+            requests.corrected_seed.map_or(Ok(()), |(rules, since)| self.correct_seed(rules, &since))?;
             self.commit_all(requests.batches);
             requests.inquiries.into_iter().for_each(|inquiry| self.answer(inquiry));
             if requests.stop {

@@ -3,11 +3,12 @@
 //! An edit of a field's `path` keeps its sums, since the old path was right at the time. It was not for
 //! the batches that came after the edit, so those alone are misread.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use safezone_protocol::{Term, Tick};
+use safezone_protocol::{MisreadSince, Term, Tick};
 use safezone_rules::RuleSet;
 
 use super::Writer;
@@ -27,8 +28,8 @@ impl Writer {
         self.replace_seed(rules)
     }
 
-    /// The same with the rules of a leader. The site's own have been out of date `since` a tick.
-    pub(super) fn correct_seed(&mut self, rules: Arc<RuleSet>, since: Tick) -> anyhow::Result<()> {
+    /// The same with the rules of a leader. The site's own have been out of date `since` some edits.
+    pub(super) fn correct_seed(&mut self, rules: Arc<RuleSet>, since: &MisreadSince) -> anyhow::Result<()> {
         self.repair().and_then(|()| self.save_position())?;
         self.replace_rules(rules, since)?;
         self.rules_are_saved = false;
@@ -38,17 +39,34 @@ impl Writer {
 
     /// Reads the log again for the fleet's rules, without the fields that were read otherwise than by those.
     pub fn replace_seed(&mut self, rules: Arc<RuleSet>) -> anyhow::Result<()> {
-        self.replace_rules(rules, Tick(0))
+        self.replace_rules(rules, &MisreadSince::all(Tick(0)))
     }
 
-    /// The same for the batches `since` a tick. The earlier ones were read rightly.
-    fn replace_rules(&mut self, rules: Arc<RuleSet>, since: Tick) -> anyhow::Result<()> {
+    /// The same for the batches `since` each field's edit. The earlier ones were read rightly.
+    fn replace_rules(&mut self, rules: Arc<RuleSet>, since: &MisreadSince) -> anyhow::Result<()> {
         // One that has yet to be written may have misread batches in its sums.
         self.checkpoints.finish();
+        for edit in BTreeSet::from_iter(since.by_field.values().copied().chain([since.first])) {
+            self.note_misread(&rules, edit, |field| since.of(field) == edit)?;
+        }
+        self.log_failure("note the rules for audits", known_rules::note(&self.data, &rules));
+        self.rules = rules;
+        self.recover_again()
+    }
+
+    /// Notes which of the fields that were edited at a tick have been misread `since`.
+    fn note_misread(
+        &mut self,
+        rules: &RuleSet,
+        since: Tick,
+        was_edited: impl Fn(&str) -> bool,
+    ) -> io::Result<()> {
         let (seeds, last_right) = logged_rule_sets(&self.data, since)?;
         let removed = self.state.get().removed.filter(|it| it.tick < since).unwrap_or_default();
         let positions = last_right.max(removed.position) + 1..=self.durable_position();
-        if seeds.last().is_some_and(|seed| seed.weight_field() != rules.weight_field()) {
+        if was_edited(Misread::WEIGHT)
+            && seeds.last().is_some_and(|seed| seed.weight_field() != rules.weight_field())
+        {
             tracing::warn!(
                 "the fleet has another weight_field, so the true counts of the records so far are lost"
             );
@@ -59,8 +77,8 @@ impl Writer {
             self.state.save(|state| state.note_loss(Place { tick, position: 0 }))?;
         }
         for seed in seeds {
-            let mut fields = seed.fields_read_otherwise_by(&rules);
-            fields.extend((seed.weight_field() != rules.weight_field()).then(|| Misread::WEIGHT.into()));
+            let mut fields = seed.fields_read_otherwise_by(rules);
+            fields.retain(|field| was_edited(field));
             if !fields.is_empty() {
                 tracing::warn!(
                     ?fields,
@@ -70,9 +88,7 @@ impl Writer {
                 Misread::save_more(&self.data, seed.digest(), positions.clone(), fields)?;
             }
         }
-        self.log_failure("note the rules for audits", known_rules::note(&self.data, &rules));
-        self.rules = rules;
-        self.recover_again()
+        Ok(())
     }
 }
 

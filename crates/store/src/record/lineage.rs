@@ -21,6 +21,12 @@ pub struct StoredGeneration {
     judged: Vec<u64>,
 }
 
+#[derive(Clone, PartialEq, Message)]
+pub struct FieldNames {
+    #[prost(string, repeated, tag = "1")]
+    names: Vec<String>,
+}
+
 impl From<&Generation> for StoredGeneration {
     fn from(generation @ Generation { fleet, began, review, .. }: &Generation) -> Self {
         let judged = match review {
@@ -81,7 +87,11 @@ impl From<&Lineage> for schema::Lineage {
         Self {
             generation: Some(generation.into()),
             editions: editions.iter().map(edition).collect(),
-            reading_edit_ticks: reading_edits.iter().map(|tick| tick.0).collect(),
+            reading_edit_ticks: reading_edits.iter().map(|(tick, _)| tick.0).collect(),
+            reading_edit_fields: reading_edits
+                .iter()
+                .map(|(_, it)| FieldNames { names: it.clone() })
+                .collect(),
             known_before_tick: known_before.0,
             lost: lost.map(|(_, lost)| edition(&lost)),
             lost_site: lost.map_or(0, |(site, _)| site.0),
@@ -108,10 +118,12 @@ impl From<schema::Lineage> for Lineage {
             members: it.members,
             labels: it.labels,
         };
+        let fields =
+            stored.reading_edit_fields.into_iter().map(|it| it.names).chain(std::iter::repeat(Vec::new()));
         Self {
             generation: stored.generation.map_or(Generation { review, ..Generation::default() }, Into::into),
             editions: stored.editions.into_iter().map(edition).collect(),
-            reading_edits: stored.reading_edit_ticks.into_iter().map(Tick).collect(),
+            reading_edits: stored.reading_edit_ticks.into_iter().map(Tick).zip(fields).collect(),
             pairs: std::sync::Arc::new(stored.pairs.into_iter().map(Into::into).collect()),
             judged_without: judged_without::from_lists(stored.judged_without),
             known_before: Tick(stored.known_before_tick),

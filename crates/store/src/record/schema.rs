@@ -116,6 +116,9 @@ pub struct Lineage {
     pub generation: Option<super::lineage::StoredGeneration>,
     #[prost(uint64, repeated, tag = "95")]
     pub reading_edit_ticks: Vec<u64>,
+    /// One for each of those ticks, or none at all.
+    #[prost(message, repeated, tag = "96")]
+    pub reading_edit_fields: Vec<super::lineage::FieldNames>,
     #[prost(message, repeated, tag = "100")]
     pub pairs: Vec<super::pairs::StoredSet>,
     #[prost(message, repeated, tag = "160")]

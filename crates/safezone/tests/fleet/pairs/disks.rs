@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use safezone_lab::cluster::{Node, Party, wait_until};
+use serde_json::Value;
 
 use super::rig::{COORDINATOR, MEMBERS, PATIENCE, RECORDS, Rig, spec};
 use crate::harness::safezone;
@@ -109,7 +110,8 @@ async fn the_batches_that_a_snapshot_lacks_count_again_once_the_partner_is_back(
     rig.down_to(old).await;
 
     rig.cluster.restart(partner).await.unwrap();
-    rig.until("the loss is reported", "/v1/rules/total", |it| it["reason_code"] == "lost_input").await;
+    let has_loss = |it: &Value| it.as_array().unwrap().iter().any(|it| it["reason_code"] == "lost_input");
+    rig.until("the loss is reported", "/v1/rules/total/history", has_loss).await;
     let acks = rig.finish().await;
     let sums =
         [acks.len() as u64, acks.iter().map(|(number, _)| number).sum()].map(|it| (RECORDS * it).to_string());
@@ -127,6 +129,7 @@ async fn the_batches_that_a_snapshot_lacks_count_again_once_the_partner_is_back(
         sums.iter().all(|sum| text.lines().any(|line| line.ends_with(&format!(" {sum}")))).then_some(())
     };
     wait_until("every batch counts once", PATIENCE, has_all).await.unwrap();
+    rig.status("total", "SAFE").await;
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! When `--config` counts. [`Site::restart`] is given another than these sites began with.
 
+use safezone_protocol::MisreadSince;
 use safezone_protocol::{Caveat, Gap, Term, Tick};
 
 use super::{MEAN_OF_X, Requests, Site};
@@ -53,7 +54,7 @@ fn a_field_that_an_old_seed_has_misread_is_lacking_and_the_others_count() {
     site.take(r#"{"first": 900, "x": 20}"#);
     site.pass(100);
     let fleets = safezone_rules::RuleSet::parse(&format!("{MEAN_OF_X}{count}")).unwrap();
-    site.writer.correct_seed(fleets.into(), Tick(0)).unwrap();
+    site.writer.correct_seed(fleets.into(), &MisreadSince::all(Tick(0))).unwrap();
     site.take_x(20);
     for _ in 0..2 {
         assert_eq!(site.window(), (vec![1, 20, 2], Some(Caveat::LacksField("x".into()))));
@@ -71,7 +72,7 @@ fn records_that_an_old_seed_has_weighed_otherwise_are_lost_input_for_one_window(
             site.take(r#"{"w": 100, "x": 20}"#);
         }
         site.pass(100);
-        site.writer.correct_seed(fleets().into(), Tick(0)).unwrap();
+        site.writer.correct_seed(fleets().into(), &MisreadSince::all(Tick(0))).unwrap();
         site.take(r#"{"w": 100, "x": 20}"#);
         for _ in 0..2 {
             let flaw = has_records.then_some(Caveat::LostInput);
@@ -96,7 +97,9 @@ fn a_field_that_was_misread_costs_the_other_rules_nothing_of_a_checkpoint() {
     site.try_seal();
     site.save_checkpoint();
     site.pass(5000);
-    site.writer.correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into(), Tick(0)).unwrap();
+    site.writer
+        .correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into(), &MisreadSince::all(Tick(0)))
+        .unwrap();
     site.take_x(20);
     for minutes in [0, 0, 1] {
         site.idle(minutes);
@@ -124,7 +127,9 @@ fn records_that_a_member_has_weighed_by_a_missed_edit_leave_its_checkpoint_and_i
     site.save_checkpoint();
     site.take(r#"{"v": 900, "w": 2, "x": 10}"#);
     site.pass(5000);
-    site.writer.correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into(), Tick(0)).unwrap();
+    site.writer
+        .correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into(), &MisreadSince::all(Tick(0)))
+        .unwrap();
     site.take(r#"{"v": 900, "w": 2, "x": 20}"#);
     for _ in 0..3 {
         assert_eq!(site.window(), (vec![2, 40, 2], Some(Caveat::LostInput)));
@@ -163,7 +168,12 @@ fn a_missed_edit_of_a_path_costs_its_rules_only_the_batches_since_the_edit() {
         site.pass(1000);
         let misread = site.take(r#"{"old": 900, "new": 2, "k": "a"}"#).tick;
         site.pass(100);
-        site.writer.correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into(), right + 1).unwrap();
+        site.writer
+            .correct_seed(
+                safezone_rules::RuleSet::parse(&fleets).unwrap().into(),
+                &MisreadSince::all(right + 1),
+            )
+            .unwrap();
         site.take(r#"{"new": 2, "k": "a"}"#);
         for minutes in [0, 0, 30, 0] {
             site.idle(minutes);
@@ -179,6 +189,32 @@ fn a_missed_edit_of_a_path_costs_its_rules_only_the_batches_since_the_edit() {
     }
 }
 
+#[test]
+fn a_site_that_misses_two_edits_keeps_the_second_field_up_to_its_own_edit() {
+    let rules = |[x, y]: [&str; 2]| {
+        let rule = |name| format!("{{ name = '{name}', value = 'sum({name})', above = 1 }}");
+        let field = |name, path| format!("fields.{name} = {{ type = 'number', path = '{path}' }}");
+        format!("window = '1h'\n{}\n{}\nrule = [{}, {}]", field("x", x), field("y", y), rule("x"), rule("y"))
+    };
+    for takes_a_third in [false, true] {
+        let (fleets, mut site) = (rules(["new_x", "new_y"]), Site::new(&rules(["x", "y"])));
+        let first = site.take(r#"{"x": 1, "y": 90}"#).tick + 1;
+        site.pass(1000);
+        let second = site.take(r#"{"x": 900, "y": 20}"#).tick + 1;
+        site.pass(1000);
+        let third = takes_a_third.then(|| site.take(r#"{"x": 900, "y": 900}"#).tick);
+        site.pass(100);
+        let since = MisreadSince { first, by_field: [("y".into(), second)].into() };
+        site.writer.correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into(), &since).unwrap();
+        for _ in 0..2 {
+            assert!([1, 110].iter().all(|sum| site.window().0.contains(sum)), "{:?}", site.window());
+            let gaps = site.try_seal().unwrap().gaps.clone();
+            assert_eq!(safezone_protocol::Gaps::of_rule(&gaps, 1).iter().map(|gap| gap.from).min(), third);
+            site.restart_with(&fleets);
+        }
+    }
+}
+
 /// See journal/bugs/missed-path-edit-drops-the-window.md.
 #[test]
 #[should_panic(expected = "the earlier sums are gone")]
@@ -189,7 +225,7 @@ fn a_missed_edit_of_a_path_costs_no_earlier_sums_although_a_checkpoint_has_follo
     site.take(r#"{"old": 900, "new": 2, "k": "a"}"#);
     site.idle(30);
     let fleets = safezone_rules::RuleSet::parse(&rules_of_a_day("new")).unwrap();
-    site.writer.correct_seed(fleets.into(), right + 1).unwrap();
+    site.writer.correct_seed(fleets.into(), &MisreadSince::all(right + 1)).unwrap();
     assert_eq!(site.window().0[..2], [1, 1], "the earlier sums are gone");
 }
 
@@ -201,7 +237,9 @@ fn a_missed_edit_of_the_weight_costs_only_the_batches_since_the_edit() {
     site.pass(1000);
     site.take(r#"{"v": 900, "w": 2, "x": 10}"#);
     site.pass(100);
-    site.writer.correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into(), right + 1).unwrap();
+    site.writer
+        .correct_seed(safezone_rules::RuleSet::parse(&fleets).unwrap().into(), &MisreadSince::all(right + 1))
+        .unwrap();
     site.take(r#"{"w": 2, "x": 20}"#);
     assert_eq!(site.window(), (vec![5, 70], Some(Caveat::LostInput)));
 }

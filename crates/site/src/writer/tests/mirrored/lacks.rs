@@ -6,6 +6,7 @@ use futures::FutureExt;
 
 use super::*;
 use crate::checkpoint;
+use crate::pair::made_good;
 use crate::state::FULL_WHILE;
 use crate::writer::RULES_FILE;
 
@@ -23,6 +24,99 @@ impl Standby {
                 site.writer.commit_all(shared.inbox.take(Duration::ZERO).batches);
             }
         }
+    }
+
+    /// Catches up with a site that has gone on alone, hands in what it has kept, and says whether a loss is still reported.
+    fn leaves_a_loss_at(site: &mut Site, dir: Arc<TempDir>) -> bool {
+        let mut standby = Self::of(site, dir);
+        let strays_through = standby.catch_up(site);
+        site.writer.keep_state(&Requests { strays_through, ..Requests::default() });
+        assert_eq!(site.window().1, Some(Caveat::LostInput));
+        site.save_checkpoint();
+        standby.hand_in(site);
+        site.writer.keep_state(&Requests { made_good: made_good(standby.dir.path()), ..Requests::default() });
+        standby.catch_up(site);
+        let (window, heirs) = (site.window(), standby.take_over(site, LONG).window());
+        assert_eq!(window, heirs);
+        window.1.is_some()
+    }
+}
+
+impl Site {
+    /// A member that starts on this directory, and goes on without its partner.
+    fn alone(dir: Arc<TempDir>, before: &Self) -> Self {
+        let mut site = Self::open(LONG, dir, Arc::new(Mutex::new(*lock(&before.now))));
+        site.writer.mirror = Some(Standby::of(&mut site, new_dir()).mirror);
+        site.pass(200);
+        site
+    }
+}
+
+/// Spoils one of a segment's groups.
+fn spoil(Segment { path, .. }: &Segment, group: u64) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = crate::log::frame::intact(&bytes).nth(group as usize + 1).unwrap().0;
+    bytes[at as usize] = 0;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_snapshots_loss_ends_once_its_batches_count_again_unless_any_other_may_be_lost() {
+    for flaw in ["none", "told by a source", "hole", "no end", "parted earlier", "other loss"] {
+        let mut first = Site::new(LONG);
+        let mut standby = Standby::of(&mut first, new_dir());
+        let early = first.take_x(1).tick;
+        let snapshot = copy_of(first.dir.path());
+        (0..3).for_each(|_| _ = first.take_x(10));
+        standby.catch_up(&first);
+        let shorter = fs::read(&standby.segments()[0].path).unwrap();
+        first.take_x(10);
+        standby.catch_up(&first);
+
+        let mut site = Site::alone(snapshot, &first);
+        site.take_x(100);
+        match flaw {
+            "told by a source" => {
+                let (log, started) =
+                    (site.writer.state.get().log, lock(&site.writer.shared.core).now().tick());
+                let batch = crate::receipts::Acknowledged { log, started_ms: 0, position: 5, tick: early };
+                site.writer
+                    .keep_state(&Requests { lacked: vec![(batch, started); 2], ..Requests::default() });
+                assert_eq!(site.window().1, Some(Caveat::LostInput));
+            }
+            "hole" => spoil(&standby.segments()[0], 1),
+            "no end" => fs::write(&standby.segments()[0].path, shorter).unwrap(),
+            "parted earlier" => site.writer.state.save(|it| it.may_have_parted_earlier = true).unwrap(),
+            "other loss" => {
+                site.writer.keep_state(&Requests { lost_through: Some(early), ..Requests::default() })
+            }
+            _ => {}
+        }
+        let is_left = !["none", "told by a source"].contains(&flaw);
+        assert_eq!(Standby::leaves_a_loss_at(&mut site, standby.dir.clone()), is_left, "{flaw}");
+        assert!(is_left || site.window().0 == [6, 141]);
+    }
+}
+
+#[test]
+fn a_loss_by_damage_ends_once_its_batches_count_again_unless_the_partner_lacks_some() {
+    for (spoiled, is_left) in [(&[2][..], false), (&[2, 3], false), (&[3, 4], true), (&[2, 5], true)] {
+        let mut first = Site::new(LONG);
+        let mut standby = Standby::of(&mut first, new_dir());
+        (0..3).for_each(|_| _ = first.take_x(10));
+        standby.catch_up(&first);
+        let mut alone = Site::alone(first.dir.clone(), &first);
+        (0..2).for_each(|_| _ = alone.take_x(100));
+        let dir = copy_of(alone.dir.path());
+        crate::files::remove_if_present(&dir.path().join(checkpoint::FILE)).unwrap();
+        let segments = Segment::list(&dir.path().join(LOG_DIR)).unwrap();
+        for &position in spoiled.iter().rev() {
+            let segment = segments.iter().rfind(|it| it.first.position <= position).unwrap();
+            spoil(segment, position - segment.first.position);
+        }
+        let mut site = Site::alone(dir, &alone);
+        assert_eq!(Standby::leaves_a_loss_at(&mut site, standby.dir.clone()), is_left, "{spoiled:?}");
+        assert!(is_left || site.window().0 == [5, 230]);
     }
 }
 

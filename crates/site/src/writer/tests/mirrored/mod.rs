@@ -290,7 +290,7 @@ fn a_standby_that_takes_over_stamps_no_tick_that_it_has_promised() {
     standby.round(&site);
     let promised = lock(&site.writer.shared.core).now().tick();
     let set = InSyncSet::first(Disk { member: MemberId::B, id: 1 });
-    prepare_to_serve(standby.dir.path(), set, Some(promised)).unwrap();
+    prepare_to_serve(standby.dir.path(), set, Some(promised), false).unwrap();
     assert_eq!(standby.take_over(&site, MEAN_OF_X).take_x(1).tick, promised + 1);
 }
 

@@ -45,7 +45,7 @@ fn an_accepted_loss_gives_up_nothing_that_the_checkpoint_has() {
     assert!(site.segments().is_empty());
     let lost_through = Some(lock(&site.writer.shared.core).now().tick());
     let set = InSyncSet { lost_through, ..InSyncSet::first(Disk { member: MemberId::B, id: 1 }) };
-    prepare_to_serve(standby.dir.path(), set, lost_through).unwrap();
+    prepare_to_serve(standby.dir.path(), set, lost_through, false).unwrap();
     let mut heir = standby.take_over(&site, LONG);
     assert_eq!(heir.window().0, [1, 7]);
     assert_eq!(heir.offer(Some("first"), "{\"x\": 7}").unwrap().1, first);
