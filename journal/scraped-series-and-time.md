@@ -16,7 +16,7 @@ A tester of the fixes showed the cost: where one server has a log and another an
 That version also judged each sum alone, so `sum(status < 500) / count()` had the series above the line only. Now a rule's sums go together, and a field that is optional or has a default counts as one that every series has, so that no series depends on its neighbours in a batch. A `count()` that such a rule shares with another has the series for both.
 The mark is stored as two empty dictionaries, which 0.3.0 reads as none, so the members of a pair can differ in release.
 
-Input with no name is known only by its records. After five to ten seconds with none, such a site has no log, and its series count for every rule again. With ten minutes, 40 records that were posted by hand blinded a site of exporters for that long.
+Input with no name is known only by its records. After five to ten seconds with none, such a site has no log, and its series count for every rule again. With ten minutes, 40 records that were posted by hand blinded a site of exporters for that long. [Series that no log makes up for](bugs/series-are-left-out-with-no-doubt.md) have since become a gap.
 
 ## A cached page
 
@@ -28,6 +28,7 @@ Take a counter of 100 a second that is renewed every 7 s, under a window of 30 s
 | Date each gain back, to the time between its timestamps | 77 to 100, since the newest seconds are not known yet. A rule for low traffic pages falsely |
 | The same, and say that those seconds are not covered | UNCERTAIN for four seconds in seven, and always for an exporter that renews each series at its own time |
 | Let each gain out over the next 7 s | 100, up to 7 s late. Built in 2ebb4924, and [undone](bugs/scrape-ignores-timestamps.md), since it lost pages |
+| Date each gain back, and let the coverage trail as a buffered log's does | 77 to 100. No low total pages falsely, but a high one with a `for` never pages. Built, and [undone](bugs/scrape-ignores-timestamps.md) |
 
 Letting out at once whatever exceeds the last gain would show a rise sooner. But each series would then have a pace of its own, and counters that add up would no longer do so.
 
@@ -40,7 +41,3 @@ For rules that read only weights, equal gains round alike, unless they are of on
 
 Without `--log-metric`, an imported total is still SAFE at a site that has only a log. To that site, a rule that was meant for its log and one that is meant for other sites' exporters are the same text and the same input.
 Only the leader could tell that no site at all reads the rule's metric, and sites do not report their metrics to it. `a_total_is_not_safe_while_only_a_log_arrives` is expected to fail.
-
-## What a tester of these fixes left open
-
-A site that moves from `tail` to `scrape` has a log until the old source is retired. A rule that names no field does not count the series of that time, so a low total can page falsely.

@@ -41,7 +41,6 @@ pub struct Answer {
     #[serde(default)]
     errors: Vec<Problem>,
     pub longest_interval_ms: Option<u64>,
-    pub shortest_window_ms: Option<u64>,
     receipt: Option<String>,
     /// Whether a rule has a use for records of the weight 0.
     #[serde(default)]

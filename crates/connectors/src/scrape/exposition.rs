@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use anyhow::ensure;
 use promql_parser::parser::{Expr, VectorSelector};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::sample::{self, Labels, NAME, with_underscores};
 
@@ -27,8 +26,6 @@ pub struct Page {
     pub(super) metrics: BTreeMap<String, HashMap<Labels, Reading>>,
     /// What it lacks, or has and cannot be used.
     pub(super) flaw: Option<String>,
-    /// A digest of those series' values and timestamps, if there are some and each has one.
-    pub(super) edition: Option<u64>,
 }
 
 /// The name that a histogram's series have in common.
@@ -77,8 +74,8 @@ pub fn is_up(text: &str, up: &VectorSelector) -> bool {
         |name: &str| up.name.as_ref().map_or(name != "#", |it| it == name || *it == with_underscores(name));
     let named = lines(text).filter(|(name, _)| is_named(name));
     let selected =
-        named.filter_map(|(_, line)| sample::parse(line)).filter(|(labels, ..)| is_selected(labels));
-    selected.map(|(_, value, _)| value > 0.0).reduce(|one, other| one && other) == Some(true)
+        named.filter_map(|(_, line)| sample::parse(line)).filter(|(labels, _)| is_selected(labels));
+    selected.map(|(_, value)| value > 0.0).reduce(|one, other| one && other) == Some(true)
 }
 
 /// For a scraper with no `--up`: a gauge by which the exporter says that it is down, and so hides a metric.
@@ -117,7 +114,6 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
     let wanted = HashMap::<&str, _>::from_iter(names.iter().filter_map(|name| Some((&**name, find(name)?))));
     let (mut page, mut kinds, mut flaw) =
         (BTreeMap::<&str, HashMap<Labels, Parts>>::new(), HashMap::new(), None);
-    let mut edition = Some(0_u64);
     for (name, line) in lines(text) {
         if let Some((name, kind)) = (name == "#").then(|| declaration(line)).flatten() {
             let is_gauge = kind.starts_with("gauge");
@@ -140,12 +136,10 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
         else {
             continue;
         };
-        let Some((mut labels, value, stamp)) = sample::parse(line) else {
+        let Some((mut labels, value)) = sample::parse(line) else {
             flaw.get_or_insert_with(|| format!("a line of {name} is not in Prometheus's text format"));
             continue;
         };
-        let digest = |stamp: f64| xxh3_64([value, stamp].map(f64::to_le_bytes).as_flattened());
-        edition = edition.zip(stamp).map(|(sum, stamp)| sum.wrapping_add(digest(stamp)));
         let (stem, part) = name.split_at(family(&name).len());
         let bound = labels
             .get("le")
@@ -184,7 +178,6 @@ pub fn read(text: &str, metrics: &[String]) -> anyhow::Result<Page> {
     Ok(Page {
         metrics: page.into_iter().map(|(metric, parts)| (metric.into(), readings(parts))).collect(),
         flaw,
-        edition: edition.filter(|digest| *digest != 0),
     })
 }
 

@@ -7,7 +7,6 @@ mod backlog;
 mod endings;
 mod exposition;
 mod increases;
-mod renewals;
 mod sample;
 mod target;
 #[cfg(test)]
@@ -29,7 +28,6 @@ pub use self::backlog::{Backlog, Cutting};
 use self::endings::Endings;
 pub use self::exposition::{Page, read};
 pub use self::increases::Counters;
-use self::renewals::Renewals;
 use self::sample::Labels;
 use self::target::Exporter;
 use crate::clock::{BATCH_MS, Clock, Pace};
@@ -146,9 +144,6 @@ struct Scraper<'a> {
     interval_ms: u64,
     /// How long the last page took to come.
     took_ms: u64,
-    renewals: Renewals,
-    /// Whether the last page only repeated the one before.
-    was_repeat: bool,
     flaws: Flaws,
     pace: Pace,
     /// What was wrong at the last scrape, which is not logged again.
@@ -190,8 +185,6 @@ impl<'a> Scraper<'a> {
             target_labels,
             interval_ms,
             took_ms: 0,
-            renewals: Renewals::default(),
-            was_repeat: false,
             flaws,
             pace: Pace::default(),
             complaint,
@@ -231,15 +224,7 @@ impl<'a> Scraper<'a> {
         let counters = &mut self.state.counters;
         let read_ms = counters.read_ms().unwrap_or(now_ms);
         let was_away = began_ms.saturating_sub(read_ms) > self.shipper.every_ms + BATCH_MS;
-        let wait_ms = self.renewals.wait_ms(page.edition, now_ms);
-        // The coverage trails until the gain that ends a wait has been sent.
-        let was_repeat = std::mem::replace(&mut self.was_repeat, wait_ms.is_some());
-        self.shipper.trail_ms = wait_ms.unwrap_or(if was_repeat { self.shipper.trail_ms } else { 0 });
-        self.shipper.every_ms = self.interval_ms.max(self.took_ms) + self.shipper.trail_ms;
-        if wait_ms.is_some() {
-            self.shipper.say(Notice::at(read_ms, Health::Up)).await;
-            return Ok(());
-        }
+        self.shipper.every_ms = self.interval_ms.max(self.took_ms);
         let flaw = page.flaw.take();
         // A reset that is seen at once loses no more than it does in Prometheus, and is no hole.
         let is_partial = was_away && counters.has_lost(&page);
@@ -296,7 +281,6 @@ impl<'a> Scraper<'a> {
                         answers.last()
                     {
                         self.interval_ms = self.args.every.min(*longest_ms);
-                        self.renewals.window_ms = answer.shortest_window_ms;
                         let Counters { naming_interval_ms, series_fields, .. } = &mut self.state.counters;
                         *naming_interval_ms = answer.counts_lines.then_some(longest_ms - self.interval_ms);
                         series_fields.clone_from(&answer.series_fields);

@@ -10,9 +10,9 @@ pub type Labels = BTreeMap<String, String>;
 pub const NAME: &str = "__name__";
 const BLANKS: [char; 3] = [' ', '\t', '\r'];
 
-/// The series, the value and any timestamp at the start of `text`. An exemplar is passed over, and a value that is no
+/// The series and the value at the start of `text`. A timestamp and an exemplar are passed over, and a value that is no
 /// number is NaN. A label's value may hold a raw newline, so `text` goes on to the page's end.
-pub fn parse(text: &str) -> Option<(Labels, f64, Option<f64>)> {
+pub fn parse(text: &str) -> Option<(Labels, f64)> {
     let (name, mut rest) = word(text)?;
     let mut labels = Labels::from([(NAME.into(), name)]);
     if let Some(mut inside) = rest.strip_prefix('{') {
@@ -33,8 +33,7 @@ pub fn parse(text: &str) -> Option<(Labels, f64, Option<f64>)> {
         };
     }
     labels.retain(|label, value| !value.is_empty() || label == NAME);
-    let (value, rest) = word(rest)?;
-    Some((labels, value.parse().unwrap_or(f64::NAN), word(rest).and_then(|(stamp, _)| stamp.parse().ok())))
+    Some((labels, word(rest)?.0.parse().unwrap_or(f64::NAN)))
 }
 
 /// A bare or quoted word, and what follows it, both without blanks around them. As in Prometheus, a backslash that

@@ -61,9 +61,6 @@ pub struct Answer {
     /// in the rules' shortest window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_interval_ms: Option<u32>,
-    /// With `source`: that window.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub shortest_window_ms: Option<u64>,
     /// With `source`: what to give as `receipt` with its later requests.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
@@ -99,7 +96,6 @@ impl Answer {
             position,
             errors,
             longest_interval_ms: None,
-            shortest_window_ms: None,
             receipt: None,
             counts_lines: false,
             series_fields: Vec::new(),
@@ -259,7 +255,6 @@ impl Api {
         let wishes = claim.as_ref().map(|_| self.wishes());
         let times = wishes.as_ref().and_then(|it| it.times.clone());
         let longest_interval_ms = wishes.as_ref().map(|it| it.longest_interval_ms);
-        let shortest_window_ms = wishes.as_ref().map(|it| it.shortest_window_ms);
         let (counts_lines, series_fields) =
             wishes.map(|it| (it.counts_lines, it.series_fields)).unwrap_or_default();
         let upload = Upload {
@@ -290,7 +285,6 @@ impl Api {
                         format,
                         Answer {
                             longest_interval_ms,
-                            shortest_window_ms,
                             receipt: upload.claim.is_some().then(|| acknowledged.to_string()),
                             counts_lines,
                             series_fields,

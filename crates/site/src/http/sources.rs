@@ -104,7 +104,6 @@ pub(super) async fn progress(
 pub(super) struct Wishes {
     /// The longest interval at which a source should send. With a longer one, steady input would not look steady.
     pub longest_interval_ms: u32,
-    pub shortest_window_ms: u64,
     /// Whether a rule adds up `__line__`, and so has a use for records of the weight 0.
     pub counts_lines: bool,
     /// The declared fields that hold a scraped series' labels.
@@ -117,7 +116,6 @@ impl Api {
         let rules = &self.decoders().rules;
         Wishes {
             longest_interval_ms: sources::longest_interval_ms(rules.shortest_window_ticks() * TICK_MS),
-            shortest_window_ms: rules.shortest_window_ticks() * TICK_MS,
             counts_lines: rules.rules().iter().any(|rule| rule.counts_lines()),
             series_fields: rules.series_fields().into_iter().map(|field| field.name).collect(),
             times: TimeFields::of(rules),

@@ -124,7 +124,7 @@ async fn rig(pages: &[&'static str]) -> (Arc<Mutex<Rig>>, String) {
         }
         match rig.is_deaf {
             true => safezone_net::http::ApiError::new(StatusCode::FORBIDDEN, "no").into_response(),
-            false => axum::Json(json!({"accepted": 1, "rejected": 0, "longest_interval_ms": 1000, "shortest_window_ms": 30_000, "series_fields": ["__series__without__instance"]})).into_response(),
+            false => axum::Json(json!({"accepted": 1, "rejected": 0, "longest_interval_ms": 1000, "series_fields": ["__series__without__instance"]})).into_response(),
         }
     };
     let router = Router::new().route("/v1/records", post(hear.clone())).route("/v1/sources", put(hear));
@@ -282,40 +282,4 @@ fn a_state_that_a8ed07c0_saved_opens_with_its_backlog() {
     let state = crate::scrape::State::load(&dir.path().join("state")).unwrap().0.unwrap();
     let batches = Vec::from_iter(state.backlog.unwrap().batches(state.cutting));
     assert_eq!((batches.len(), weight(parse(&batches[0].1).iter())), (1, 100));
-}
-
-/// Reads a page each second. Gives the weight of each batch, under the second in which it was sent.
-async fn batches_of(pages: impl Iterator<Item = String>) -> Vec<Vec<u64>> {
-    let pages = Vec::from_iter(pages.map(|page| &*page.leak()));
-    let (rig, url) = rig(&pages).await;
-    let args = args(&url, &[]);
-    let (mut scraper, mut batches) = (Scraper::new(&args).unwrap(), Vec::new());
-    for _ in &pages {
-        pass_time(&mut scraper, 1_000);
-        step(&mut scraper).await.unwrap();
-        batches.push(std::mem::take(&mut rig.lock().unwrap().weights).into_values().collect());
-    }
-    assert_eq!(outcome(&rig).1, 0);
-    batches
-}
-
-#[tokio::test]
-async fn a_gain_takes_as_long_as_its_timestamps_say_and_none_of_it_is_held_back() {
-    let batches = batches_of((0..=14).map(|it| format!("r {} {}\n", it / 7 * 700, it / 7 * 7_000))).await;
-    for second in [7, 14] {
-        assert_eq!(batches[second].iter().sum::<u64>(), 700);
-        assert!(batches[second].iter().all(|weight| *weight < 700), "the gain of 7 s counts in one");
-    }
-}
-
-#[tokio::test]
-async fn a_page_that_stands_still_is_a_reading_if_it_lacks_a_timestamp_or_is_overdue() {
-    for page in ["r 1\n", "r 1 5\nr{a=\"b\"} 1\n", "r 1 # {id=\"x\"} 1 5\n"] {
-        let batches = batches_of(std::iter::repeat_n(page.to_owned(), 3)).await;
-        assert!(batches.iter().all(|it| *it == [0]), "{page}");
-    }
-    // These timestamps move only with the counter. After a lull of over half a window, a burst has its own date.
-    let batches = batches_of((0..=20).map(|it| format!("r {0} {0}\n", it / 20 * 500))).await;
-    assert!(batches[15..20].iter().all(|it| *it == [0]));
-    assert_eq!(batches[20].iter().sum::<u64>(), 500);
 }

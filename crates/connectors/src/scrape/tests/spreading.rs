@@ -51,3 +51,15 @@ fn with_their_fractions_counters_that_add_up_do_so_in_every_batch() {
         assert_eq!(a, b);
     }
 }
+
+#[test]
+#[should_panic(expected = "the gain of 7 s counts in one")]
+fn a_gain_takes_as_long_as_its_timestamps_say() {
+    let mut counters = Counters::default();
+    for second in 0..=7_u64 {
+        let page = format!("r {} {}\n", second / 7 * 700, 1_500_000_000_000 + second / 7 * 7_000);
+        let backlog = counters.update(10_000 + 1_000 * second, read(&page, &["r".into()]).unwrap());
+        let is_even = backlog.batches(Cutting::new(0)).all(|(_, lines)| weight(parse(&lines).iter()) <= 200);
+        assert!(is_even, "the gain of 7 s counts in one");
+    }
+}
