@@ -95,3 +95,29 @@ fn a_slight_failure_elsewhere_just_then_is_paged_with_or_without_stored_words() 
         assert_eq!(told(&stage), ["firing"], "{has_stored_words}");
     }
 }
+
+/// Under a long `for`, a site that restarts answers queries at once, and states its keys only at the next heartbeat.
+#[test]
+fn a_site_that_has_only_answered_queries_since_its_restart_keeps_its_last_word() {
+    for offset_ms in [0, 3_000, 6_000] {
+        let mut stage =
+            Stage::with_config(3, &format!("{KEYED_CONFIG}value = 'sum(status)'\nbelow = 100\nfor = '10s'"));
+        stage.keeps_marks = true;
+        stage.customers.iter_mut().for_each(|customers| customers.clear());
+        [(0, "acme", 50), (2, "acme", 500), (2, "bolt", 5)]
+            .into_iter()
+            .for_each(|(site, customer, sum)| stage.set(site, customer, [sum, sum]));
+        stage.run(45_000);
+        stage.link(2, false);
+        stage.run(15_000 + offset_ms);
+        stage.restart(2);
+        stage.link(2, true);
+        stage.run(2_000);
+        lose_site_2_and_the_leader(&mut stage);
+        stage.run(40_000);
+        let incidents = stage.changes.iter().filter_map(|it| Some((&*it.group.0.first()?.1, it.incident?)));
+        let mut incidents = Vec::from_iter(incidents.map(|(customer, it)| (customer, it.is_live())));
+        incidents.dedup();
+        assert_eq!(incidents, [("bolt", true)], "{offset_ms}");
+    }
+}

@@ -436,6 +436,19 @@ impl Stage {
         }
     }
 
+    /// A site's links to all coordinators close, or are made.
+    pub fn link(&mut self, site: usize, is_up: bool) {
+        let now = self.now();
+        for (id, coordinator) in (0..).zip(&mut self.coordinators) {
+            self.sites[site].handle_link(now, CoordinatorId(id), is_up);
+            coordinator.handle_links(
+                now.on_a_right_clock(),
+                SiteId(site as u32),
+                vec![Some(0); is_up.into()],
+            );
+        }
+    }
+
     /// A site's process ends, and the first coordinator sees its link close. It comes back when it is restarted.
     pub fn stop(&mut self, site: usize) {
         let now = self.now();

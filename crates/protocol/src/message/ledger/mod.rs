@@ -222,7 +222,7 @@ pub struct Update {
 
 impl Update {
     /// Stands for the keys of a part. No table has so many.
-    const PART: u8 = u8::MAX;
+    pub(crate) const PART: u8 = u8::MAX;
 
     /// The same in several frames of at most so many changes, since the leader and each standby decode a frame in one go.
     /// All but the last are [parts](Self::is_part).

@@ -57,9 +57,11 @@ impl Frames {
         }
     }
 
-    /// The tick of the last sums, and their gaps.
+    /// The tick of the last sums, and their gaps. The tick is 0 unless a whole update has stated the site's keys: a new stream
+    /// may answer queries long before its first, and would pass for that of a site with no records.
     pub fn last(&self) -> (Tick, crate::Gaps) {
-        (Tick(self.tick), self.windows.gaps())
+        let has_stated = self.keys != u64::from(Update::PART) && (self.keys > 0 || self.kind != ANSWER);
+        (Tick(if has_stated { self.tick } else { 0 }), self.windows.gaps())
     }
 
     pub fn expect_answer_to(&mut self, request: &Request) {

@@ -110,7 +110,7 @@ impl LeaderCodec {
         self.room.expect_answer_to(request);
     }
 
-    /// The tick that the site last spoke of, or 0 if it has not spoken, and the gaps in those sums.
+    /// The tick that the site last spoke of, or 0 if it has yet to state its keys, and the gaps in those sums.
     pub fn last_heard(&self) -> (crate::Tick, crate::Gaps) {
         self.end.frames.last()
     }
