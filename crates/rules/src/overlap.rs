@@ -215,6 +215,7 @@ impl Rule {
     /// This outgoing version, with what the `incoming` one says of pages. Those settings need no past, so they do not wait.
     fn paging_as(mut self, incoming: &Self) -> Self {
         if self.is_shadow != incoming.is_shadow {
+            self.is_on_trial = self.is_shadow && incoming.can_confirm(&self);
             self.is_shadow = incoming.is_shadow;
             self.fingerprint = file::fingerprint(&self);
         }
@@ -226,6 +227,17 @@ impl Rule {
             (self.labels, self.annotations) = (incoming.labels.clone(), incoming.annotations.clone());
         }
         self
+    }
+
+    /// Whether its first records say of each group of an `old` version whether that fails. Those of a total do not.
+    fn can_confirm(&self, old: &Self) -> bool {
+        let value = |times: i128| {
+            self.condition.estimate(&Vec::from_iter((1..).take(self.windows.len()).map(|nth| times * nth)))
+        };
+        let is_ratio = || value(1 << 20).is_some_and(|once| value(1 << 21) == Some(once));
+        (self.by_names == old.by_names && !self.has_other_keys_than(old))
+            && self.windows.iter().all(|window| *window == self.windows[0])
+            && (self.condition.statistic.is_per_record() || is_ratio())
     }
 
     /// Whether it takes as much to fire as under an `old` version.

@@ -37,6 +37,8 @@ pub(super) struct Overlaps {
     put_off_until: BTreeMap<String, Tick>,
     /// The states as the last leader left them.
     recalled: Alerts,
+    /// When it last went through the alerts that are on trial.
+    confirmed: Tick,
 }
 
 impl Overlaps {
@@ -52,6 +54,7 @@ impl Overlaps {
         let end = |for_ms: u64| now.tick() + (for_ms + rules.lease_ms()).div_ceil(TICK_MS);
         Self {
             recalled: states.clone(),
+            confirmed: Tick(0),
             states,
             put_off_until: regrouping.map(|rule| (rule.name.clone(), end(rule.for_ms))).collect(),
         }
@@ -67,6 +70,20 @@ impl Overlaps {
         Changes {
             states: changes.states.iter().map(incoming_waits::to_store).collect(),
             ..Changes::default()
+        }
+    }
+
+    /// Tells each version that is on trial for which groups the incoming one is across, on the records that it has.
+    pub fn confirm(&mut self, now: Now, running: &mut [RunningRule], scopes: &[Scope]) {
+        if std::mem::replace(&mut self.confirmed, now.tick()) == now.tick() {
+            return;
+        }
+        let is_across = |state: AlertState| {
+            state.incident.is_some() || state.opening.is_some() || state.verdicts.unconfirmed_since.is_some()
+        };
+        for it in running.iter_mut().filter(|it| it.rule.is_on_trial).flat_map(|it| &mut it.monitored) {
+            let scope = &scopes[it.scope];
+            it.monitor_mut().confirm(scope, |id| self.states.get(id).is_some_and(is_across));
         }
     }
 

@@ -186,9 +186,9 @@ impl Reconciler<'_> {
         // A site that this leader has yet to hear may come from a region that had no status for that reason.
         let may_stand = was_ready || change.added.iter().all(|site| sites.follows_term(*site));
         let can_regroup = || !change.stay.is_empty() && former.monitor().prover().can_regroup(&change);
-        // No fingerprint has these two, and a monitor's keys and prover keep the rule that they began with.
-        let for_unseen_sites = |rule: &Rule| (rule.resolve_on_partial, rule.unseen_for_ms);
-        let pages_alike = for_unseen_sites(former.monitor().rule()) == for_unseen_sites(names.rule());
+        // No fingerprint has these, and a monitor's keys and prover keep the rule that they began with.
+        let for_pages = |rule: &Rule| (rule.resolve_on_partial, rule.unseen_for_ms, rule.is_on_trial);
+        let pages_alike = for_pages(former.monitor().rule()) == for_pages(names.rule());
         if !(is_same
             && pages_alike
             && self.may_go_on

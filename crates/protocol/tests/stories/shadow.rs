@@ -1,6 +1,6 @@
 //! An incident is a shadow until it has been found failing under a rule that may page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::floods::ERRORS;
 use crate::incidents::{last_of_incident, set_failing};
@@ -129,16 +129,31 @@ fn an_edit_that_reads_a_new_field_takes_a_rule_out_of_the_shadow_or_into_it_at_o
     }
 }
 
-/// See journal/bugs/shadow-pages-for-what-the-edit-leaves-out.md.
 #[test]
-#[should_panic(expected = "the noisy version pages")]
-fn a_shadow_that_is_given_a_new_where_as_it_goes_live_does_not_go_on_deciding() {
-    let mut stage = Stage::keyed(1, &format!("{ERRORS}shadow = true"));
-    fail_from(&mut stage, 5.0, true);
-    stage.run_to(10.0);
-    let fields = KEYED_CONFIG.replace("fields = {", "fields = { kind.type = 'string',");
-    stage.apply_rules(&format!("{fields}{ERRORS}where = 'kind != \"bot\"'"));
-    stage.run_to(13.0);
-    let has_paged = spells(&stage).contains(&(0, true, false));
-    assert!(!has_paged || stage.rules().switches().count() == 0, "the noisy version pages");
+fn a_shadow_that_reads_a_new_field_as_it_goes_live_pages_only_for_what_the_new_version_finds_too() {
+    for has_takeover in [false, true] {
+        let mut stage = Stage::keyed(1, &format!("{ERRORS}shadow = true"));
+        stage.set(0, "acme", [1_000, 1_000]);
+        stage.run_to(10.0);
+        stage.left_out = vec!["acme", "cove"];
+        let fields = KEYED_CONFIG.replace("fields = {", "fields = { kind.type = 'string',");
+        stage.apply_rules(&format!("{fields}{ERRORS}where = 'kind != \"bot\"'"));
+        stage.set(0, "cove", [1_000, 1_000]);
+        stage.run_to(15.0);
+        if has_takeover {
+            stage.restore(stage.back_up());
+        }
+        stage.run_to(25.0);
+        assert_eq!(paged(&stage), [""; 0].into(), "the noisy version pages");
+
+        stage.set(0, "bolt", [1_000, 1_000]);
+        stage.left_out = vec!["cove"];
+        stage.run_to(28.0);
+        assert_eq!((paged(&stage), stage.rules().switches().count()), (["acme", "bolt"].into(), 1));
+    }
+}
+
+fn paged(stage: &Stage) -> BTreeSet<&str> {
+    let pages = stage.changes.iter().filter(|it| it.incident.is_some_and(|it| !it.is_shadow));
+    pages.map(|it| &*it.group.0[0].1).collect()
 }

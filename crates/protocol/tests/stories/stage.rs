@@ -148,6 +148,8 @@ pub struct Stage {
     pub rules_with_gaps: usize,
     /// With a keyed rule, each site's window instead: requests and errors for each customer.
     pub customers: [BTreeMap<String, [i128; 2]>; 3],
+    /// The customers whose records a rule with a `where` leaves out.
+    pub left_out: Vec<&'static str>,
     /// The tick at which each site first had each customer.
     arrivals: [BTreeMap<String, Tick>; 3],
     /// A site that has more customers than it watches.
@@ -286,6 +288,7 @@ impl Stage {
             input: Default::default(),
             rules_with_gaps: 1,
             customers: [(); 3].map(|()| ["acme", "bolt"].map(|name| (name.into(), [1_000, 0])).into()),
+            left_out: Vec::new(),
             arrivals: Default::default(),
             crowded: None,
             reserved: Arc::default(),
@@ -682,7 +685,10 @@ impl Stage {
             let table = |(nth, rule): (usize, &Rule)| {
                 // Every keyed rule with two sums is about the same customers. Any other matches no record.
                 let dims = rule.condition.dims();
-                let customers = as_keys_of(rule, &self.customers[index]);
+                let mut customers = as_keys_of(rule, &self.customers[index]);
+                for name in self.left_out.iter().filter(|_| rule.filter.is_some()) {
+                    customers.to_mut().remove(*name);
+                }
                 let rows = customers.iter().map(|(name, sums)| (GroupKey::new(name.split('|')), sums));
                 let table = GroupSums::from_rows(dims, rows.filter(|_| dims == 2));
                 let arrival = |name| self.arrivals[index].get(name).copied().unwrap_or_default();

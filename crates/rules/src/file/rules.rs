@@ -211,6 +211,7 @@ impl<'a> Rules<'a> {
             unseen_for_ms: entry.unseen_for.as_ref().map_or(Ok(self.unseen_for_ms), duration_ms)?,
             resolve_on_partial: entry.resolve_on_partial.unwrap_or(true),
             is_shadow: entry.shadow,
+            is_on_trial: false,
             recipe: Arc::new(recipe),
         };
         self.check_annotations(entry, &rule)?;

@@ -56,6 +56,8 @@ pub(in crate::monitor) struct Alert {
     interval: u64,
     /// Whether the incidents that it opens are [shadows](Incident::is_shadow).
     is_shadow: bool,
+    /// Whether its rule is [on trial](Rule::is_on_trial), and the incoming version is not across for it. It then gets no page.
+    pub is_on_trial: bool,
     status: Track,
     page: Track,
     /// See [`AlertState`] for these four.
@@ -83,6 +85,7 @@ enum DoubtedWaits {
 impl Alert {
     /// Takes in a finding.
     pub fn observe(&mut self, found: Observation<'_>) -> BothSides {
+        let found = Observation { is_barred: found.is_barred || self.is_on_trial, ..found };
         let (before, last_seen) = (self.outline(), self.waits_seen().max());
         let (gap, kept_until) = (self.longest_gap.max(self.gap), self.kept_until);
         self.change_tracks(|it| it.end_waits_if(|wait| found.tick >= kept_until.max(wait.seen + gap)));
@@ -427,6 +430,7 @@ impl Alert {
             longest_gap,
             interval,
             is_shadow: rule.is_shadow,
+            is_on_trial: rule.is_on_trial,
             status,
             page,
             unknown,

@@ -8,7 +8,7 @@ use safezone_rules::table::Limits;
 use super::{Monitor, Names, Prover};
 use crate::message::RuleIndex;
 use crate::monitor::scope::Scope;
-use crate::{Now, Reason, SiteId, Tick};
+use crate::{AlertId, Now, Reason, SiteId, Tick};
 
 /// How an edit changes the sites of a monitor. The lists are sorted.
 #[derive(Clone, Debug)]
@@ -73,6 +73,23 @@ impl<P: Prover + ?Sized> Monitor<P> {
             }
         }
         self.needs = self.find_needs(scope);
+    }
+
+    /// Its rule is [on trial](Rule::is_on_trial). The alerts that pass a test may page on their next cut, and the others not.
+    pub fn confirm(&mut self, scope: &Scope, is_confirmed: impl Fn(&AlertId) -> bool) {
+        if self.is_interrupted() {
+            return;
+        }
+        let id = |slot| self.subject.names.id_of(self.prover.key(slot));
+        let turning = (self.keys.alerts())
+            .filter(|(slot, it)| it.alert.is_on_trial == id(*slot).is_some_and(|id| is_confirmed(&id)));
+        let turning = Vec::from_iter(turning.map(|(slot, _)| slot));
+        for slot in &turning {
+            self.keys.watch(*slot, None).reconsider(|alert| alert.is_on_trial = !alert.is_on_trial);
+        }
+        if !turning.is_empty() {
+            self.needs = self.find_needs(scope);
+        }
     }
 
     /// Its keys had other sites until this tick, or other limits.
