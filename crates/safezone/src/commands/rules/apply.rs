@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use safezone_coordinator::client::{Client, with_doubt};
 use safezone_coordinator::json::{Applied, Switch};
+use safezone_rules::Subject;
 
 use crate::commands::common::Common;
 use crate::commands::consent::Consent;
@@ -60,7 +61,9 @@ fn show(applied: &Applied, dry_run: bool) -> anyhow::Result<()> {
         if difference.after
             && difference.edits.iter().any(|edit| edit.setting == "shadow" && edit.to.is_none())
         {
-            writeln!(out, "    (its open incidents page at once)")?;
+            let is_on_trial = switches.iter().any(|it| difference.subject == Subject::Rule(it.rule.clone()));
+            let unless = if is_on_trial { ", unless the new version's first records are well" } else { "" };
+            writeln!(out, "    (its open incidents page at once{unless})")?;
         }
     }
     if differences.is_empty() && !already_running {
