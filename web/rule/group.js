@@ -42,8 +42,11 @@ export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
   const covered = coverage?.of(rule);
   const [lastIncident, chosen] = [useLastIncident(rule, status), useChosenIncident(rule, status, epoch)];
   const silent = useSilentCulprits(rule, lastIncident, nowMs);
-  const badge =
-    look === "SAFE" ? html`<${SafeBadge} rule=${rule} latest=${latest} covered=${covered} silent=${silent} />` : html`<${Badge} look=${look} />`;
+  // A key with no limit has no status while nothing else is in doubt.
+  const isUnwatched = rule.hasNoLimit && rule.current && !status;
+  const badge = isUnwatched
+    ? html`<${Badge} look="UNCERTAIN">NO LIMIT<//>`
+    : look === "SAFE" ? html`<${SafeBadge} rule=${rule} latest=${latest} covered=${covered} silent=${silent} />` : html`<${Badge} look=${look} />`;
   const heading = html`
     <div class="heading">
       <div>
@@ -79,10 +82,20 @@ export function GroupView({ rule: shared, group, epoch, nowMs, leaseMs }) {
       </div>
     </div>
   `;
+  const unwatched = () => html`
+    <${NoLimit} table=${rule.table.name} />
+    <dl class="card facts">
+      <${ValueFact} answer=${value} rule=${rule} />
+      <${Row} table=${rule.table.name} cells=${value.data.row} />
+    </dl>
+    <${GroupTrend} rule=${rule} answer=${value} incident=${chosen} changes=${changes} nowMs=${nowMs} />
+    <${Incidents} rule=${rule} group=${group} chosen=${epoch} nowMs=${nowMs} />
+  `;
+  const absent = () => html`<div class="card"><${Absent} problem=${rule.current ? problem : "the rule has no status"} /></div>`;
   // What the sites have explained says when it is from, so it outlasts a late answer or a failover.
   return html`
     ${heading}
-    ${status ? details() : html`<div class="card"><${Absent} problem=${rule.current ? problem : "the rule has no status"} /></div>`}
+    ${status ? details() : isUnwatched ? unwatched() : absent()}
     ${data && html`<${ExplainCard} key=${path + query} rule=${rule} group=${data.group} />`}
   `;
 }
@@ -107,7 +120,6 @@ function Row({ table, cells }) {
 /** A name that was mistyped is SAFE too, and so is a group that has too few records, or whose failures no longer arrive. None may look healthy. */
 function SafeBadge({ rule, latest, covered, silent }) {
   if (latest?.seen === false) return html`<${Badge} look="NOTE">NOT SEEN<//>`;
-  if (rule.hasNoLimit) return html`<${Badge} look="UNCERTAIN">NO LIMIT<//>`;
   if (hasTooFew(latest, rule)) return html`<${Badge} look="UNCERTAIN">TOO FEW RECORDS<//>`;
   if (latest?.value === null) return html`<${Badge} look="NOTE">NO VALUE<//>`;
   if (silent?.length > 0 || (covered && lacksInput(covered))) return html`<${Badge} look="UNCERTAIN">INPUT MISSING<//>`;

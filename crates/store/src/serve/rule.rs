@@ -187,9 +187,12 @@ impl<'a> ServedRule<'a> {
         if !self.rule.has_own_limits() || group.is_empty() {
             return state.under(self.rule);
         }
-        let limits =
-            self.limits.get_or_init(|| Limits::new(Arc::new(self.rule.clone()), &self.stored.tables));
-        state.under(&limits.rule_of(group.split(self.rule).0.as_ref()))
+        state.under(&self.limits().rule_of(group.split(self.rule).0.as_ref()))
+    }
+
+    /// The limits of its keys.
+    pub fn limits(&self) -> &Limits {
+        self.limits.get_or_init(|| Limits::new(Arc::new(self.rule.clone()), &self.stored.tables))
     }
 
     /// What the rule's last change says of a group that has none of its own.

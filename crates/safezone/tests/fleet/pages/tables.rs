@@ -257,6 +257,21 @@ async fn a_rule_that_lacks_its_table_and_has_no_default_is_not_safe_and_resolves
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_customer_that_has_no_limit_is_not_safe() -> Result<()> {
+    let rig = Rig::start(Spec::new(BINARY, RULES.replace(", default = 0.05", ""), 2)).await?;
+    rig.send(0, &["bank", "stranger"], 0, 100).await?;
+    rig.until_firing(&["bank"]).await?;
+    let url = format!("{}/v1/rules/errors/group?customer=stranger", rig.cluster.url(rig.asked));
+    let answer = rig.cluster.http().get(url).send().await?;
+    assert_eq!(answer.status(), 404);
+    assert!(answer.text().await?.contains("has no limit"));
+
+    rig.edit("stranger", json!({"error_limit": 2})).await?;
+    let is_safe = async || rig.status("stranger").await.filter(|it| it["status"] == "SAFE");
+    wait_until("it is watched", PATIENCE, is_safe).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_and_a_copy_of_the_store_have_its_tables() -> Result<()> {
     let (dir, coordinator) = (tempfile::tempdir()?, Node::Coordinator(0));
     let spec = Spec { dir: Some(dir.path().into()), ..Spec::new(BINARY, RULES, 2) };
