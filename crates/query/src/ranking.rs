@@ -69,10 +69,12 @@ impl Ranking {
         if self.goal == Goal::Across { sign(limit) * limit.threshold() } else { f64::NEG_INFINITY }
     }
 
-    /// `None` for a row that has no value, or too few records.
+    /// `None` for a row that has no value, or too few records. But one that may be across for all that, such as a ratio of
+    /// errors to no successes, comes first among those that are.
     pub fn rank(&self, sums: &[i128]) -> Option<f64> {
         match self.goal {
             Goal::Pushing(_) => self.linear.as_ref().map(|(weights, _)| weights.score(sums)),
+            Goal::Across if self.condition.may_hide_a_crossing(sums) => Some(f64::INFINITY),
             Goal::Top(_) | Goal::Across => {
                 Some(sign(self.condition.limit) * self.condition.judge(sums).value()?)
             }

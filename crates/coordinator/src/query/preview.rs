@@ -56,9 +56,8 @@ impl Trial {
     pub fn describe(&self, found: Findings) -> PreviewedRule {
         let rule = self.limits.rule();
         let if_across = |row: &Row| {
-            let limit = self.limits.of(&row.key).unwrap_or(rule.own_limit()).limit;
-            let finding = Condition { limit, ..found.condition.clone() }.judge(&row.sums);
-            matches!(finding, Finding::Across(_)).then_some(limit.threshold())
+            let own = self.condition_of(row, &found);
+            matches!(own.judge(&row.sums), Finding::Across(_)).then_some(own.limit.threshold())
         };
         let across = Vec::from_iter(found.outcome.rows.iter().filter_map(|row| Some((row, if_across(row)?))));
         let worst = |(row, limit): &(&Row, f64)| WorstRow {
@@ -78,6 +77,11 @@ impl Trial {
             cost,
             covers: found.covers.clone(),
         }
+    }
+
+    fn condition_of(&self, row: &Row, found: &Findings) -> Condition {
+        let limit = self.limits.of(&row.key).unwrap_or(self.limits.rule().own_limit()).limit;
+        Condition { limit, ..found.condition.clone() }
     }
 
     fn cost(&self, found: &Findings) -> Cost {
@@ -106,7 +110,12 @@ impl Trial {
         let has_no_records = !found.answered.is_empty() && found.outcome.total.iter().all(|sum| *sum == 0);
         let (records, least) = (found.records(&found.outcome.total), rule.condition.min_records);
         let room = rule.key_limits.max_groups as u64;
+        let may_be_across = |row: &&Row| self.condition_of(row, found).may_hide_a_crossing(&row.sums);
+        let infinite = found.outcome.rows.iter().filter(may_be_across).count();
         let doubts = [
+            (infinite > 0).then(|| {
+                format!("it would be UNCERTAIN, since the value of {infinite} of its groups is infinite, as with errors over no successes")
+            }),
             has_no_records
                 .then(|| "no record in the window has its fields and passes its `where`".to_owned()),
             (1..least)

@@ -99,6 +99,7 @@ fn inquire(
     let rank = |sums: &Vec<i128>| match goal {
         Goal::Pushing(_) => Some(weights.score(sums)),
         Goal::Top(_) => condition.judge(sums).value().map(|value| side * value),
+        Goal::Across if condition.may_hide_a_crossing(sums) => Some(f64::MAX),
         Goal::Across => {
             condition.judge(sums).value().filter(|it| condition.limit.is_across(*it)).map(|it| side * it)
         }

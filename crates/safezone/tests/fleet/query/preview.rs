@@ -147,3 +147,21 @@ async fn the_guide_goes_from_a_query_to_a_page() -> Result<()> {
     assert_eq!(page["alert"]["labels"]["customer"], "acme");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_preview_warns_of_a_customer_whose_ratio_is_infinite() -> Result<()> {
+    let rule = |value: &str| {
+        format!(
+            "fields = {{ customer.type = 'string', status.type = 'number' }}
+            rule = [{{ name = 'r', value = '{value}', by = ['customer'], above = 0.3 }}]"
+        )
+    };
+    let cluster = Cluster::start(Spec::new(BINARY, rule("mean(status >= 500)"), 1)).await?;
+    let records = json!([{"customer": "acme", "status": 500}, {"customer": "globex", "status": 200}]);
+    let post = cluster.http().post(format!("{}/v1/records", cluster.url(Node::Site(0))));
+    post.json(&records).send().await?.error_for_status()?;
+    crate::shown::until(&cluster, "/v1/rules/r", "/status", "FIRING").await?;
+    let preview = run(&cluster, &["preview", "--json"], &rule("ratio(status >= 500, status < 500)"))?;
+    assert!(preview.contains("the value of 1 of its groups is infinite"), "{preview}");
+    Ok(())
+}
