@@ -10,4 +10,4 @@
 
 **Fix.** The example reads `host`, as the others do. The runbook's commands copy to every machine, both members of a pair among them. The guides to tiers and pairs have the steps that they lacked.
 
-**Test.** `the_guides_leave_each_others_alerts_working`. Its first form stopped a pair's member before it restored a rule, and so found [another bug](new-rule-pages-late-after-a-handover.md), which is open. The test now stops that member last.
+**Test.** `the_guides_leave_each_others_alerts_working`. Its first form stopped a pair's member before it restored a rule, and so found [another bug](new-rule-pages-late-after-a-handover.md).

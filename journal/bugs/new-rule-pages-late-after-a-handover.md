@@ -1,11 +1,15 @@
-# A rule that is restored just after a pair's handover pages two minutes late
+# A rule that was restored just after a pair's handover paged two minutes late
 
-**Open.**
+**Fixed,** by [the rule for returned sites](../returned-sites.md).
 
-**Found by** the test that follows the guides. a8ed07c0 has it too.
+**Found by** the test that follows the guides. a8ed07c0 has it.
 
-**How it shows.** A pair's active member is stopped, and its shipper has no name. Some seconds later a rule is removed and restored, and a customer fails at that site. The rule is FIRING at once and gets `SafezoneUnconfirmed`, but pages only two minutes after the handover. An older rule with the same definition pages at once.
+**How it showed.** A pair's active member is stopped, and its shipper has no name. Some seconds later a rule is removed and restored, and a customer fails at that site. The rule was FIRING at once and got `SafezoneUnconfirmed`, but paged only two minutes after the handover.
 
-**Cause.** Not traced. The handover probably leaves a hole in the site's input, which explains the crossing for a rule that has no last word of that site.
+**Cause.** The handover leaves a short hole in the site's input. A new rule has no last word of that site, so [the closed hole explained the crossing](closed-hole-counts-for-a-window.md).
 
-**Test.** None yet, and no fix was tried. A shorter test, with a rule that had never run and no pause between its steps, paged in time. The fault has shown every time that a rule was removed after the handover, and brought back by `store restore` 3 s later.
+**Fix.** None of its own. The script that showed it paged 5 s after the failure in five runs of five at 632c4af9, which is a lease after the handover. With a8ed07c0 it had not paged after 28 s. So this file was probably written from a build that lacked that rule.
+
+**What is left.** For a lease after any restart or handover, a rule that is new has the ticket in place of the page.
+
+**Tests.** `the_guides_leave_each_others_alerts_working` stops the member before it restores the rule again, as it first did. `a_past_restart_does_not_hold_back_the_page_of_a_new_rule` has the cause.

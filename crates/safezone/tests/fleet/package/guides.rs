@@ -144,13 +144,12 @@ async fn the_guides_leave_each_others_alerts_working() -> Result<()> {
         site["members"].as_array().is_some_and(|all| all.iter().all(|it| it["in_sync"] == true))
     })
     .await?;
+    operator.host = b.host;
+    operator.follow(&format!("ssh root@{} 'systemctl disable --now safezone-site'", a.host), &both).await?;
     operator.follow(&block("runbook", "store save"), &both).await?;
     operator
         .follow("echo '# None.' > none.toml && safezone rules apply none.toml --namespace web", &first)
         .await?;
     operator.follow(&block("runbook", "store restore"), &both).await?;
-    operator.follow(&block("runbook", "sites maintenance"), &both).await?;
-
-    operator.host = b.host;
-    operator.follow(&format!("ssh root@{} 'systemctl disable --now safezone-site'", a.host), &both).await
+    operator.follow(&block("runbook", "sites maintenance"), &both).await
 }
