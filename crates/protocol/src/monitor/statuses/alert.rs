@@ -1,8 +1,8 @@
 //! One alert: the two runs of [the rules for pages](crate::monitor::pages), how long its waits last, and what is stored of it.
 //!
 //! Its status goes by the one run, over the input that counts. Its page goes by the other, which also allows for sites on
-//! maintenance and for holes, opens only while the status fires, and ends only if the status could. Nothing of a status
-//! depends on the page's run.
+//! maintenance and for holes, opens only while the status fires, and ends only if the status could. A status depends on
+//! the page's run only in that it need not wait out `for` again on the first whole cut, if the page has stayed open.
 
 use std::mem::take;
 
@@ -60,6 +60,9 @@ pub(in crate::monitor) struct Alert {
     pub is_on_trial: bool,
     status: Track,
     page: Track,
+    /// Whether a partial finding has ended the status's spell, and its page is still open. Clients may never have been
+    /// told, so the next whole cut goes on with the spell unless that is back. It is not stored.
+    has_lapsed: bool,
     /// See [`AlertState`] for these four.
     unknown: Option<BlindSpot>,
     fingerprint: u64,
@@ -90,9 +93,17 @@ impl Alert {
         let (gap, kept_until) = (self.longest_gap.max(self.gap), self.kept_until);
         self.change_tracks(|it| it.end_waits_if(|wait| found.tick >= kept_until.max(wait.seen + gap)));
         let unjudged = found.unjudged.or(self.end_doubted_waits(found));
+        let is_whole_cut = found.is_whole && found.grade == Grade::Cut;
+        if self.has_lapsed && is_whole_cut {
+            let (incident, [seen, ending]) = (self.page.incident, [Recovery::Done; 2]);
+            self.status = Track { incident, seen, ending, ..Track::default() };
+        }
+        let had_spell = self.status.incident.is_some() || self.has_lapsed;
         let was_waiting = self.status.opening.is_some();
         let earlier = self.tracks().map(|track| track.incident.map(|it| it.started_at_unix_ms));
         let sides = self.run_both(found);
+        self.has_lapsed =
+            had_spell && !is_whole_cut && self.status.incident.is_none() && self.page.incident.is_some();
         for (track, earlier) in [&mut self.status, &mut self.page].into_iter().zip(earlier) {
             let opened = track.incident.iter_mut().filter(|it| earlier != Some(it.started_at_unix_ms));
             opened.for_each(|it| it.is_shadow = self.is_shadow);
@@ -174,7 +185,7 @@ impl Alert {
 
     /// It has no site any more.
     pub fn end(&mut self) {
-        (self.status, self.page, self.unknown, self.changed, self.gap) = Default::default();
+        (self.status, self.page, self.unknown, self.changed, self.gap, self.has_lapsed) = Default::default();
     }
 
     /// Clients are being told a finding that is `across`, or is not.
@@ -433,6 +444,7 @@ impl Alert {
             is_on_trial: rule.is_on_trial,
             status,
             page,
+            has_lapsed: false,
             unknown,
             fingerprint,
             changed,
@@ -468,7 +480,7 @@ impl Alert {
 
     /// Takes over what is not stored from the same alert before an edit.
     pub fn succeed(&mut self, old: &Self) {
-        self.doubted = old.doubted;
+        (self.doubted, self.has_lapsed) = (old.doubted, old.has_lapsed);
     }
 
     /// Whether its rule has been edited since the store took its state, so that its waits are for other things.

@@ -70,6 +70,8 @@ struct World {
     page: Model,
     /// The seen sums when this leader first found them across over the sites that it sees now, with no page open.
     onset: Option<Sums>,
+    /// Whether this leader has had the status recover without some site, and the page has stayed open.
+    has_lapsed: bool,
 }
 
 #[derive(Clone)]
@@ -190,7 +192,7 @@ impl Search {
         }
         self.judge(&mut next);
         let is_whole = next.world.sites.iter().all(|it| it.presence != Presence::Missing);
-        let World { sites, status, page, onset, .. } = &mut next.world;
+        let World { sites, status, page, onset, has_lapsed, .. } = &mut next.world;
         let seen = add(sites.iter().filter(|it| it.presence == Presence::Seen).filter_map(|it| it.sums));
         let may_be_explained = self.setting.side(seen) == Some(Side::Across)
             && sites.iter().any(|it| it.presence != Presence::Seen)
@@ -206,9 +208,15 @@ impl Search {
             may_open: true,
             may_end: true,
         };
+        *has_lapsed &= event.takeover.is_none();
+        if *has_lapsed && is_whole {
+            *status = Model::recovered(self.setting);
+        }
+        let had_spell = *has_lapsed || status.stage != Stage::Calm;
         (_, view.may_end) = status.step(self.setting, &view);
         (view.is_for_page, view.may_open) = (true, status.fires(self.setting, is_whole));
         let (has_paged, _) = page.step(self.setting, &view);
+        *has_lapsed = had_spell && !is_whole && status.stage == Stage::Calm && page.stage != Stage::Calm;
         if sites.iter().any(|it| matches!(it.presence, Presence::Seen | Presence::Draining)) {
             sites.iter_mut().for_each(|site| site.is_new = false);
         }

@@ -146,6 +146,11 @@ fn count(set: Set) -> usize {
 }
 
 impl Model {
+    /// One whose incident ends at the next step that is back.
+    pub fn recovered(setting: Setting) -> Self {
+        Self { stage: Stage::Open, seen_back: setting.keep + 1, ending: setting.keep + 1, ..Self::default() }
+    }
+
     pub fn is_unconfirmed(self, setting: Setting) -> bool {
         self.unconfirmed > setting.wait + LEASE
     }
