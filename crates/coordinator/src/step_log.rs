@@ -21,8 +21,8 @@ pub struct StepLog {
     inputs: (u64, Duration),
     /// The messages from and to sites since the last step, by kind.
     messages: BTreeMap<&'static str, u64>,
-    /// The rounds, and the rules of the read lease, as they were last logged.
-    glances: Vec<Glance>,
+    /// The rounds by rule and region, and the rules of the read lease, as they were last logged.
+    glances: BTreeMap<(String, usize), Glance>,
     served: String,
 }
 
@@ -88,9 +88,11 @@ impl StepLog {
             let _ = write!(line, " served={served}");
             self.served = served;
         }
-        for (nth, (rule, glance)) in glances.iter().enumerate() {
+        let mut regions = BTreeMap::<&str, usize>::new();
+        for (rule, glance) in &glances {
+            let nth = *regions.entry(rule).and_modify(|nth| *nth += 1).or_default();
             let Glance { tick, steps, wait, awaited_sites, unread_sites, silent_site, open_keys } = glance;
-            if self.glances.get(nth) != Some(glance) {
+            if self.glances.insert((rule.to_string(), nth), *glance).as_ref() != Some(glance) {
                 let steps = steps.map_or(-1, i64::from);
                 let silent = silent_site.map_or(-1, |site| i64::from(site.0));
                 let (tick, wait) = (tick.0, wait.name());
@@ -100,7 +102,6 @@ impl StepLog {
                 );
             }
         }
-        self.glances = glances.into_iter().map(|(_, glance)| glance).collect();
         let _ = self.lines.try_send(line);
     }
 }

@@ -32,7 +32,7 @@ pub use ids::{CoordinatorId, Epoch, LogId, MachineTime, Now, SiteId, TICK_MS, Te
 pub use keys::bounds::Bounds;
 pub use keys::group_slots::GroupSlots;
 pub use keys::key_set::KeySet;
-pub use leader::{Coverage, KeyWords};
+pub use leader::{Coverage, Errand, KeyWords};
 pub use lookup::source_lists;
 pub use monitor::may_fire_on_silence;
 pub use outputs::event::{Cause, CutTimes, Departure, Event};

@@ -39,11 +39,28 @@ impl Listener {
         coordinator: usize,
         now_ms: u64,
         coverage: impl Iterator<Item = Coverage<'a>>,
+        lent: impl Iterator<Item = &'a str>,
         fleet: &Fleet,
     ) {
         let mut coverage = coverage.peekable();
         let (last_term, mut old) = self.leaders.remove(&coordinator).unwrap_or_default();
-        let (term, mut new) = (coverage.peek().map(|it| it.term), Vec::new());
+        let (mut term, mut new) = (coverage.peek().map(|it| it.term), Vec::new());
+        // A rule that is lent goes on by what it had as it left.
+        for rule in lent {
+            term = term.or(last_term);
+            for mut standing in old.extract_if(.., |it| it.rule == rule && it.when_ms.end == now_ms) {
+                standing.when_ms.end += STEP_MS;
+                new.push(standing);
+            }
+            let spells = self.hearing.words.get_mut(rule).into_iter().flatten();
+            for (number, spells) in spells {
+                let last = self.words.get(&(coordinator, rule.into(), *number));
+                let last = last.and_then(|(_, place)| spells.get_mut(*place));
+                last.filter(|it| it.when_ms.end == now_ms)
+                    .into_iter()
+                    .for_each(|it| it.when_ms.end += STEP_MS);
+            }
+        }
         self.hearing.terms_ms.extend((term.is_some() && term != last_term).then_some(now_ms));
         for coverage in coverage {
             self.note_words(coordinator, now_ms, &coverage, fleet);

@@ -52,6 +52,9 @@ pub struct Plan {
     /// How long the coordinators' work takes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub work_scale: WorkScale,
+    /// With this, slow keyed rules are judged by errands, as in the daemon. Each comes back up to so much later than its work explains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub errand_ms: Option<u64>,
     /// The microseconds that a site's message takes a coordinator, if not the usual.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub message_us: Option<u64>,
@@ -116,6 +119,7 @@ impl Plan {
             regions: Regions::default(),
             links: Links::default(),
             work_scale: WorkScale(1),
+            errand_ms: None,
             message_us: None,
             skew_ms: 100,
             bounds: Bounds::default(),

@@ -13,7 +13,7 @@ use safezone_protocol::pair::Announcement;
 use safezone_protocol::store::Request;
 use safezone_protocol::timing::LEADER_HEARTBEAT_MS;
 use safezone_protocol::wire::max_report_bytes;
-use safezone_protocol::{CoordinatorId, FleetId, MachineTime, Recollection, SiteId, View};
+use safezone_protocol::{CoordinatorId, Errand, FleetId, MachineTime, Recollection, SiteId, View};
 use safezone_simnet::{Link, Node, Segment, Socket};
 use safezone_store::record::Stamp;
 use safezone_store::{Leased, LocalCopy, MemoryLog, Retention, Step, StreamGrace, Writer, Writing};
@@ -39,6 +39,8 @@ pub enum ReplicaTimer {
     Step,
     /// A step goes on for so much longer, and another thread keeps in touch with the standbys.
     StandIn(u64),
+    /// Another thread has run it.
+    Errand(Errand),
     Dial(usize, Lane),
     /// Its copy of the store may be behind.
     Follow,
@@ -136,6 +138,9 @@ impl Replica {
             outside.wake(self.node(), RETRY_MS, Input::Replica(ReplicaTimer::Follow));
         }
         machine.set_bounds(outside.plan.bounds);
+        if outside.plan.errand_ms.is_some() {
+            machine.lend_slow_rules();
+        }
         if let Some(adviser) = outside.plan.policy.adviser(outside.plan.seed ^ outside.agenda.now_ms) {
             machine.set_adviser(adviser);
         }
@@ -198,7 +203,14 @@ impl Replica {
                     process.intake.hold_up(outside.agenda.now_ms, step_ms);
                 }
                 go_on_stepping(outside, node, step_ms.max(STEP_MS));
+                if let Some(errand) = process.machine.take_errand() {
+                    let (before, after) = errand.run();
+                    let work_ms = step_ms + scale.step_ms(before, after, workers);
+                    let late_ms = work_ms + outside.plan.errand_ms.unwrap_or(0);
+                    outside.wake(node, work_ms..=late_ms, Input::Replica(ReplicaTimer::Errand(errand)));
+                }
             }
+            (ReplicaTimer::Errand(errand), Some(process)) => process.machine.handle_errand(now, &errand),
             (ReplicaTimer::StandIn(left_ms), Some(process)) => {
                 process.stand_in(outside, now);
                 go_on_stepping(outside, node, left_ms);
@@ -377,7 +389,13 @@ impl Process {
         self.tell_members(outside, now);
         self.calls.step(outside, &mut self.machine, now);
         let (coverage, fleet) = (self.machine.coverage(now), &self.copy.stored.fleet);
-        outside.listener.note_step(id.0.into(), outside.agenda.now_ms, coverage, fleet);
+        outside.listener.note_step(
+            id.0.into(),
+            outside.agenda.now_ms,
+            coverage,
+            self.machine.lent_rules(),
+            fleet,
+        );
         self.view = self.machine.view(now);
         self.writer.continuity.lease = self.view.clone().or(self.writer.continuity.lease.take());
         let is_leased = self.read_lease(now).is_some();
@@ -477,7 +495,9 @@ impl Process {
                     .iter()
                     .any(|it| matches!(it.fault, Fault::Hostile(liar, _) if liar == number));
                 if !outside.plan.is_duplicate(host) && is_honest {
-                    let when = (number, outside.agenda.now_ms, self.machine.coverage(now).next().is_some());
+                    let leads = self.machine.coverage(now).next().is_some()
+                        || self.machine.lent_rules().next().is_some();
+                    let when = (number, outside.agenda.now_ms, leads);
                     outside.listener.note_message(when, &report, &outside.configs);
                 }
                 outside.deliveries[number].note(outside.agenda.now_ms, &report);

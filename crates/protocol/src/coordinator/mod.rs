@@ -29,8 +29,8 @@ use crate::store::{self, Fleet, OpenIncidents, Refusal, Reply, Request, Stored};
 pub use crate::timing::STEP_MS;
 use crate::timing::{CUT_DEADLINE_MS, MAX_SKEW_MS, PATIENCE_MS};
 use crate::{
-    Bounds, CoordinatorId, Epoch, Event, FleetId, GroupCursor, GroupView, MachineTime, Now, Progress, Reason,
-    Recollection, SiteId, SiteView, Term, Tick, View, Work, Workers,
+    Bounds, CoordinatorId, Epoch, Errand, Event, FleetId, GroupCursor, GroupView, MachineTime, Now, Progress,
+    Reason, Recollection, SiteId, SiteView, Term, Tick, View, Work, Workers,
 };
 
 /// Why a request that only a leader can serve was not taken.
@@ -73,6 +73,7 @@ pub struct Coordinator {
     adviser: Option<Adviser>,
     bounds: Bounds,
     workers: Workers,
+    lends_slow_rules: bool,
 }
 
 impl Coordinator {
@@ -103,6 +104,7 @@ impl Coordinator {
             adviser: None,
             bounds: Bounds::default(),
             workers: Workers::default(),
+            lends_slow_rules: false,
         }
     }
 
@@ -158,6 +160,30 @@ impl Coordinator {
     /// Has these do keyed rules' work in every later term, in so many [lanes](Bounds::lanes).
     pub fn set_workers(&mut self, workers: Workers, lanes: usize) {
         (self.workers, self.bounds.lanes) = (workers, lanes);
+    }
+
+    /// Has slow keyed rules judged by [errands](Self::take_errand) in every later term, and not within its steps.
+    pub fn lend_slow_rules(&mut self) {
+        self.lends_slow_rules = true;
+    }
+
+    /// The next slice of slow rules' work. Call it straight after each step, with no input in between. Run the errand on any
+    /// thread, and give it to [`Self::handle_errand`].
+    ///
+    /// Until then those rules are [lent](Self::lent_rules). A rare input, such as an edit or the end of a term, waits for the errand.
+    pub fn take_errand(&mut self) -> Option<Errand> {
+        self.leader.as_mut()?.lend()
+    }
+
+    /// An errand has been run.
+    pub fn handle_errand(&mut self, machine: MachineTime, errand: &Errand) {
+        let now = self.now(machine);
+        self.leader.iter_mut().for_each(|leader| leader.handle_errand(now, errand));
+    }
+
+    /// The rules that an errand has. The read lease covers them, but any other answer about rules leaves them out.
+    pub fn lent_rules(&self) -> impl Iterator<Item = &str> {
+        self.leader.iter().flat_map(|leader| leader.lent_rules())
     }
 
     /// Holds keyed rules to other bounds than the default in every later term.
@@ -269,6 +295,7 @@ impl Coordinator {
                 {
                     leader.inherit_statuses(now, &stored, view, lease.leaders_unix_ms(now));
                 }
+                leader.lend_slow_rules(self.lends_slow_rules);
                 leader.carry_over_waits(now, std::mem::take(&mut self.owing));
                 let started_unix_ms = now.unix_ms.saturating_sub(now.steady_ms - self.started_ms);
                 if !self.has_served {
@@ -629,14 +656,15 @@ impl Coordinator {
         }
         let is_known = self.clock.is_known();
         if has_stepped || is_known != self.election.knows_time() {
-            self.end_term();
+            self.end_term(now);
             self.elect(now, Input::Clock { is_known, possible: Term(self.clock.overruled_ms() / 1_000) });
         }
     }
 
     /// Ends its term or its candidacy, and keeps what the next can use.
-    fn end_term(&mut self) {
-        if let Some(leader) = self.leader.take() {
+    fn end_term(&mut self, now: Now) {
+        if let Some(mut leader) = self.leader.take() {
+            leader.take_back(now);
             self.owing.extend(leader.owing());
             self.mirror.keep(leader.into_copies());
         }
@@ -726,7 +754,7 @@ impl Coordinator {
                     let mut assumed = self.stored.clone();
                     if assumed.prepare_claim(term, &recall) {
                         // Nothing that was served of the last generation goes on.
-                        self.end_term();
+                        self.end_term(now);
                         self.lease = None;
                     }
                     self.outbox.store(Request::Claim { expected, term, recall });
@@ -734,13 +762,13 @@ impl Coordinator {
                     let own_view = self.leader.as_ref().and_then(|leader| leader.view(now));
                     let last_view = own_view.as_deref().or_else(|| self.lease.as_ref()?.recent(now));
                     let mut leader = Leader::new(now, self.outbox.me, term, self.bounds, &assumed, last_view);
-                    self.end_term();
+                    self.end_term(now);
                     leader.equip(self.adviser.clone(), self.workers);
                     leader.adopt(now, self.mirror.take());
                     self.leader = Some(Box::new(leader));
                 }
                 (Action::StepDown, _) => {
-                    self.end_term();
+                    self.end_term(now);
                     self.owing.clear();
                     self.outbox.store(Request::Abandon);
                 }

@@ -12,7 +12,7 @@ const URGENT_WEIGHT: usize = 4;
 pub(super) const LEAST_PART: usize = 4_096;
 
 /// That of one step. It holds for decoding, again for the book, and again for writing directives.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Budget {
     pub workers: Workers,
     pub lanes: usize,

@@ -194,6 +194,7 @@ impl Leader {
         may_go_on: bool,
     ) {
         self.finish_steps(now);
+        self.lending.forget_sections();
         self.edits.forbids_incidents = false;
         // Edits in a row leave large rounds as much time as they take from them.
         let near_ms = self.edits.near_since_ms.take().map_or(0, |since_ms| now.steady_ms - since_ms);

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Leader;
 use super::rules::{Kind, Monitored, RunningRule};
+use super::view::FixedView;
 use crate::monitor::Scope;
 use crate::sites::SiteTracker;
 use crate::store::Stored;
@@ -35,7 +36,7 @@ struct Inherited {
     has_later_certainty: bool,
     /// Whether this leader has heard every site of the other scopes, and finds the same circumstances.
     is_confirmed: bool,
-    /// Each scope's [sites](Leader::leaseholders) as they were when it first did. From then on this leader sees for itself
+    /// Each scope's [sites](leaseholders) as they were when it first did. From then on this leader sees for itself
     /// what becomes of them, and it is enough that the doubts are the same.
     sites: Option<Vec<Option<u64>>>,
 }
@@ -92,7 +93,10 @@ impl Leader {
 
     /// Serves no status of an earlier leader any more.
     pub(super) fn end_inherited_statuses(&mut self) {
-        self.running.iter_mut().for_each(|running| running.handovers.inherited = None);
+        for running in &mut self.running {
+            running.handovers.inherited = None;
+            running.fixed_view.iter_mut().for_each(FixedView::end_if_inherited);
+        }
     }
 
     /// Call it after the sites have been checked and the rules judged, and before anything is published.
@@ -100,41 +104,52 @@ impl Leader {
         if self.publisher.has_edit() {
             self.end_inherited_statuses();
         }
-        let is_inheriting = self.running.iter().any(|it| it.handovers.inherited.is_some());
-        if !is_inheriting && !self.publisher.may_grant(now) {
-            return;
-        }
-        let sites = Vec::from_iter(self.scopes.iter().map(|scope| self.leaseholders(scope)));
-        let checked = |scope: &Scope| self.sites.checked_through(scope.present.iter().copied());
-        let edits =
-            (self.rules.version, self.fleet.version, self.tables.running.digest(), self.sites.edition());
-        let around = Surroundings {
-            now,
-            edits,
-            scopes: &self.scopes,
-            checked: self.scopes.iter().map(checked).collect(),
-            tracker: &self.sites,
-        };
-        for running in self.running.iter_mut().filter(|it| !it.rule.is_incoming) {
-            running.prepare_handover(&around, &sites);
-            if running.check_inherited(&around, &sites) {
+        let is_inheriting = self.running.iter().any(|it| !it.is_apart && it.handovers.inherited.is_some());
+        if is_inheriting || self.publisher.may_grant(now) {
+            let edits = self.edits_in_force();
+            let rules = self.running.iter_mut().filter(|it| !it.is_apart).collect();
+            if check_handovers(now, rules, &self.scopes, &self.sites, edits) {
                 self.publisher.grant_soon();
             }
         }
     }
 
-    /// A digest of the sites that a scope has at hand, with their processes and logs. None until this leader has heard each.
-    fn leaseholders(&self, scope: &Scope) -> Option<u64> {
-        let each = scope.present.iter().map(|site| Some((*site, self.sites.leaseholder(*site)?)));
-        Some(digest(&each.collect::<Option<Vec<_>>>()?))
+    pub(super) fn edits_in_force(&self) -> EditsInForce {
+        (self.rules.version, self.fleet.version, self.tables.running.digest(), self.sites.edition())
     }
+}
+
+/// The versions of the rules and the fleet, the digest of the tables, and the edition.
+pub(super) type EditsInForce = (u64, u64, Option<u64>, Edition);
+
+/// For rules that have just been judged with these sites. True if one has only just come to serve what it has inherited.
+pub(super) fn check_handovers(
+    now: Now,
+    rules: Vec<&mut RunningRule>,
+    scopes: &[Scope],
+    tracker: &SiteTracker,
+    edits: EditsInForce,
+) -> bool {
+    let sites = Vec::from_iter(scopes.iter().map(|scope| leaseholders(scope, tracker)));
+    let checked = scopes.iter().map(|scope| tracker.checked_through(scope.present.iter().copied())).collect();
+    let (around, mut is_news) = (Surroundings { now, edits, scopes, checked, tracker }, false);
+    for running in rules.into_iter().filter(|it| !it.rule.is_incoming) {
+        running.prepare_handover(&around, &sites);
+        is_news |= running.check_inherited(&around, &sites);
+    }
+    is_news
+}
+
+/// A digest of the sites that a scope has at hand, with their processes and logs. None until this leader has heard each.
+fn leaseholders(scope: &Scope, tracker: &SiteTracker) -> Option<u64> {
+    let each = scope.present.iter().map(|site| Some((*site, tracker.leaseholder(*site)?)));
+    Some(digest(&each.collect::<Option<Vec<_>>>()?))
 }
 
 /// What a leader finds around its rules in one step.
 struct Surroundings<'a> {
     now: Now,
-    /// The versions of the rules and the fleet, the digest of the tables, and the edition.
-    edits: (u64, u64, Option<u64>, Edition),
+    edits: EditsInForce,
     scopes: &'a [Scope],
     /// For each scope, the tick through which all its sites at hand have been heard.
     checked: Vec<Option<Tick>>,
@@ -142,7 +157,7 @@ struct Surroundings<'a> {
 }
 
 impl RunningRule {
-    /// A digest of all that its statuses rest on, given each scope's [sites](Leader::leaseholders) and which scopes lack one.
+    /// A digest of all that its statuses rest on, given each scope's [sites](leaseholders) and which scopes lack one.
     ///
     /// A plain rule has one only if all do. Otherwise a leader that has heard every site has a cut of its own.
     fn circumstances(

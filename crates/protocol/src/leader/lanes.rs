@@ -14,7 +14,7 @@ use crate::monitor::{Changes, Scope};
 use crate::outputs::outbox::Outbox;
 use crate::status::Verdict;
 use crate::workers::Crew;
-use crate::{AlertId, Event, Now};
+use crate::{AlertId, Event, Now, SiteId, Workers};
 
 /// While a rule with the 3 s deadline has a backlog, those with a long `for` do only what is little, for up to this long.
 /// Then they share one step with it.
@@ -27,8 +27,8 @@ const PATIENCE_MS: u64 = 2_000;
 const OVERDUE_MS: u64 = 6_000;
 
 /// What the rules of one lane have come to in a step.
-#[derive(Default)]
-struct Outcome {
+#[derive(Clone, Debug, Default)]
+pub(super) struct Outcome {
     published: Changes,
     /// Those of the incoming versions of rules.
     unseen: Changes,
@@ -48,65 +48,113 @@ impl Leader {
         self.monitored().filter_map(Monitored::keyed).any(|it| it.monitor.has_backlog(LEAST_PART))
     }
 
-    /// Shares this step's time among the keyed rules, and has each read some of the reports that have come.
+    pub(super) fn next_budget(&mut self, each: usize, slow_yield: bool) -> Budget {
+        self.turn = self.turn.wrapping_add(1);
+        Budget { workers: self.workers, lanes: self.bounds.lanes.max(1), each, slow_yield, turn: self.turn }
+    }
+
+    /// Shares this step's time among the keyed rules that have no errands, and has each read some of the reports that have come.
     pub(super) fn read_streams(&mut self, now: Now) {
-        self.stride.note_step(now, self.is_behind(now));
-        let monitored = self.running.iter_mut().flat_map(|running| &mut running.monitored);
-        let mut monitors =
-            Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
-        let is_pressed = monitors.iter().any(|it| !it.cadence().is_slow && it.has_backlog(LEAST_PART))
-            && !monitors.iter().any(|it| it.cadence().is_slow && it.prover().is_open_after(now, PATIENCE_MS));
+        self.stride.note_step(now, !self.running.iter().any(|it| it.is_apart) && self.is_behind(now));
+        let monitors = || self.monitored_in_step().filter_map(Monitored::keyed).map(|it| &it.monitor);
+        let is_pressed = monitors().any(|it| !it.cadence().is_slow && it.has_backlog(LEAST_PART))
+            && !monitors().any(|it| it.cadence().is_slow && it.prover().is_open_after(now, PATIENCE_MS));
         let since_ms = self.yielding_since_ms.unwrap_or(now.steady_ms);
         let slow_yield = is_pressed && now.steady_ms < since_ms + YIELD_MS;
         self.yielding_since_ms = slow_yield.then_some(since_ms);
-        self.turn = self.turn.wrapping_add(1);
-        let budget = Budget {
-            workers: self.workers,
-            lanes: self.bounds.lanes.max(1),
-            each: self.stride.part_of(self.bounds.changes_per_step),
-            slow_yield,
-            turn: self.turn,
-        };
-        let crews = budget.crews(&monitors);
-        monitors.iter_mut().zip(&crews).for_each(|(it, crew)| it.equip(*crew));
-        let read = budget.read(&mut monitors);
-        let mut decoded = BTreeMap::new();
-        for ((monitor, crew), read) in monitors.into_iter().zip(crews).zip(read) {
-            // The book keeps up with the reading.
-            monitor.equip(Crew { statements: crew.statements.max(read.min(budget.all())), ..crew });
-            monitor.excuse_unread(now);
-            for (site, statements) in monitor.take_decoded() {
-                *decoded.entry(site).or_default() += statements;
-            }
-        }
+        let budget = self.next_budget(self.stride.part_of(self.bounds.changes_per_step), slow_yield);
+        let decoded = read_streams(now, self.running.iter_mut().filter(|it| !it.is_apart), budget);
         self.note_decoded(now, decoded);
     }
 
-    /// Steps every monitor, and queues what has changed for the store. Keyed rules also follow the policy here.
+    /// Steps the monitors that have no errands, and queues what has changed for the store.
     pub(super) fn judge(&mut self, now: Now, outbox: &mut Outbox) {
         self.scopes.iter_mut().for_each(|scope| scope.is_time_presumed = self.is_time_presumed);
-        let keyed = self.monitored().filter_map(Monitored::keyed);
-        let workers = self.workers.for_statements(keyed.map(|it| it.monitor.prover().book().size()).sum());
-        let stages = self.monitored().filter_map(|it| it.keyed()?.monitor.prover().stage());
+        let judging = Judging {
+            now,
+            scopes: &self.scopes,
+            workers: self.workers,
+            lanes: self.bounds.lanes.max(1),
+            is_edit_near: self.edits.is_near(),
+            follows_policy: self.adviser.is_none(),
+        };
+        let mut outcomes = judging.judge(self.running.iter_mut().filter(|it| !it.is_apart).collect());
+        outcomes.iter_mut().flat_map(|it| it.events.drain(..)).for_each(|event| outbox.event(event));
+        self.take_outcomes(now, outcomes);
+    }
+
+    pub(super) fn take_outcomes(&mut self, now: Now, outcomes: Vec<Outcome>) {
+        for Outcome { published, unseen, has_new_stand_ins, .. } in outcomes {
+            self.has_news_of_sums |= has_new_stand_ins;
+            let waits = self.overlaps.note(unseen);
+            self.queue(now, waits);
+            self.queue(now, published);
+        }
+    }
+}
+
+/// Has these rules read some of their reports. Gives how many statements each site's have had.
+pub(super) fn read_streams<'a>(
+    now: Now,
+    rules: impl Iterator<Item = &'a mut RunningRule>,
+    budget: Budget,
+) -> BTreeMap<SiteId, usize> {
+    let monitored = rules.flat_map(|running| &mut running.monitored);
+    let mut monitors = Vec::from_iter(monitored.filter_map(Monitored::keyed_mut).map(|it| &mut it.monitor));
+    let crews = budget.crews(&monitors);
+    monitors.iter_mut().zip(&crews).for_each(|(it, crew)| it.equip(*crew));
+    let read = budget.read(&mut monitors);
+    let mut decoded = BTreeMap::new();
+    for ((monitor, crew), read) in monitors.into_iter().zip(crews).zip(read) {
+        // The book keeps up with the reading.
+        monitor.equip(Crew { statements: crew.statements.max(read.min(budget.all())), ..crew });
+        monitor.excuse_unread(now);
+        for (site, statements) in monitor.take_decoded() {
+            *decoded.entry(site).or_default() += statements;
+        }
+    }
+    decoded
+}
+
+/// What rules are judged with.
+pub(super) struct Judging<'a> {
+    pub now: Now,
+    pub scopes: &'a [Scope],
+    pub workers: Workers,
+    pub lanes: usize,
+    pub is_edit_near: bool,
+    /// False if an adviser stands in for the policy.
+    pub follows_policy: bool,
+}
+
+impl Judging<'_> {
+    /// Steps these rules' monitors. Keyed rules also follow the policy here.
+    pub fn judge(&self, rules: Vec<&mut RunningRule>) -> Vec<Outcome> {
+        let now = self.now;
+        let provers =
+            rules.iter().flat_map(|it| &it.monitored).filter_map(|it| Some(it.keyed()?.monitor.prover()));
+        let workers = self.workers.for_statements(provers.clone().map(|it| it.book().size()).sum());
+        let stages = provers.filter_map(|it| it.stage());
         let hindmost = if let MinMaxResult::MinMax(stage, _) = stages.minmax() { Some(stage) } else { None };
         // If only a few lanes had two rules, the other workers would wait for those.
-        let keyed = self.running.iter().filter(|it| it.rule.is_keyed()).count();
-        let count = if keyed < 2 * self.bounds.lanes { keyed } else { self.bounds.lanes.max(1) };
+        let keyed = rules.iter().filter(|it| it.rule.is_keyed()).count();
+        let count = if keyed < 2 * self.lanes { keyed } else { self.lanes };
         let (mut lanes, mut dealt) = (vec![Vec::new()], 0);
-        for running in &mut self.running {
+        for running in rules {
             let lane = if running.rule.is_keyed() { dealt % count } else { 0 };
             dealt += usize::from(running.rule.is_keyed());
             lanes.resize_with(lanes.len().max(lane + 1), Vec::new);
             lanes[lane].push(running);
         }
-        let outcomes = workers.map(lanes, |lane| {
-            let changes = Changes { is_edit_near: self.edits.is_near(), ..Changes::default() };
+        workers.map(lanes, |lane| {
+            let changes = Changes { is_edit_near: self.is_edit_near, ..Changes::default() };
             let mut outcome = Outcome { published: changes.clone(), unseen: changes, ..Outcome::default() };
             for running in lane {
-                outcome.step(now, running, &self.scopes);
+                running.fixed_view = None;
+                outcome.step(now, running, self.scopes);
                 let keyed = running.monitored.iter_mut().filter_map(Monitored::keyed_mut);
                 for Keyed { monitor, policy } in
-                    keyed.filter(|it| self.adviser.is_none() && !it.monitor.is_interrupted())
+                    keyed.filter(|it| self.follows_policy && !it.monitor.is_interrupted())
                 {
                     while hindmost.is_none_or(|stage| !monitor.prover().waits_for(now, stage)) {
                         monitor.follow(now, policy.advise(monitor));
@@ -118,14 +166,7 @@ impl Leader {
                 }
             }
             outcome
-        });
-        for Outcome { published, unseen, events, has_new_stand_ins } in outcomes {
-            self.has_news_of_sums |= has_new_stand_ins;
-            events.into_iter().for_each(|event| outbox.event(event));
-            let waits = self.overlaps.note(unseen);
-            self.queue(now, waits);
-            self.queue(now, published);
-        }
+        })
     }
 }
 

@@ -173,6 +173,11 @@ impl Line {
         PROMPT_MS + 2 * self.step_ms.saturating_sub(USUAL_STEP_MS)
     }
 
+    /// Some streams' orders and answers have had to wait for this long.
+    pub fn allow_for_step(&mut self, step_ms: u64) {
+        self.step_ms = self.step_ms.max(step_ms.min(PROMPT_MS));
+    }
+
     /// The equal part of each of so many sites.
     pub fn allowance(&self, sites: usize) -> Allowance {
         let sites = sites.max(1) as u64;

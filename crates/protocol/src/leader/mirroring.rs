@@ -58,7 +58,7 @@ impl Leader {
     }
 
     pub(super) fn feed_mirrors(&mut self, now: Now, outbox: &mut Outbox) {
-        let (is_due, lanes) = (self.feeders.scan_ms <= now.steady_ms, self.bounds.lanes);
+        let (is_due, lanes) = (self.feeders.scan_ms <= now.steady_ms && self.is_whole(), self.bounds.lanes);
         let batch = SNAPSHOT_BYTES * lanes.max(1);
         let earned = match (self.is_behind(now), self.has_backlog()) {
             (true, _) => LEAST_SNAPSHOT_BYTES,
@@ -71,16 +71,17 @@ impl Leader {
         let workers = self.workers.for_statements(provers.iter().map(|it| it.book().size()).sum());
         let ledgers =
             Vec::from_iter(keyed.filter(|_| is_due).map(|it| (it.monitor.heading(), it.monitor.prover())));
-        for standby in outbox.peers().filter(|_| !provers.is_empty()) {
+        let has_ledgers = !provers.is_empty() || !self.is_whole();
+        for standby in outbox.peers().filter(|_| has_ledgers) {
             self.feeders.each.entry(standby).or_insert_with(|| Feeder::new(standby, self.term));
         }
-        let mut feeders = Vec::from_iter(self.feeders.each.values_mut().filter(|_| !provers.is_empty()));
+        let mut feeders = Vec::from_iter(self.feeders.each.values_mut().filter(|_| has_ledgers));
         let sites = self.fleet.sites.len();
         workers.map(feeders.iter_mut().filter(|_| is_due).collect(), |feeder| {
             feeder.scan(now, &ledgers, sites, (workers, snapshots));
         });
         feeders.into_iter().for_each(|feeder| feeder.send(now, outbox));
-        if self.feeders.log_ms.take_if(|ms| *ms <= now.steady_ms).is_some() {
+        if self.feeders.log_ms.take_if(|ms| is_due && *ms <= now.steady_ms).is_some() {
             let mut counts = Resumptions::default();
             provers.iter().for_each(|prover| prover.count_resumptions(&mut counts));
             outbox.event(Event::Resumed(counts));

@@ -28,9 +28,11 @@ impl Leader {
     }
 
     pub(crate) fn work(&self) -> Work {
+        let (own, lent) =
+            (work_of(&self.running), self.lending.out.as_ref().map(|out| out.work).unwrap_or_default());
         Work {
-            statements: self.monitored().filter_map(Monitored::keyed).map(|it| it.monitor.decoded()).sum(),
-            looks: self.monitored().map(|it| it.monitor().looks()).sum(),
+            statements: own.statements + lent.statements,
+            looks: own.looks + lent.looks,
             rows: self.tables.listed_rows,
         }
     }
@@ -54,7 +56,7 @@ impl Leader {
 
     /// Logs why keyed rules have no status.
     pub(super) fn log_unserved_rules(&mut self, now: Now, outbox: &mut Outbox) {
-        if now.steady_ms < self.next_look_ms {
+        if now.steady_ms < self.next_look_ms || !self.is_whole() {
             return;
         }
         let is_served =
@@ -64,6 +66,16 @@ impl Leader {
         let behind = Vec::from_iter(behind.take(MOST_LOGGED));
         self.next_look_ms = now.steady_ms + if behind.is_empty() { LOOK_MS } else { QUIET_MS };
         behind.into_iter().for_each(|it| outbox.event(Event::Unserved(Box::new(it))));
+    }
+}
+
+/// What these rules' monitors have done.
+pub(super) fn work_of(rules: &[RunningRule]) -> Work {
+    let monitored = || rules.iter().flat_map(|running| &running.monitored);
+    Work {
+        statements: monitored().filter_map(Monitored::keyed).map(|it| it.monitor.decoded()).sum(),
+        looks: monitored().map(|it| it.monitor().looks()).sum(),
+        rows: 0,
     }
 }
 

@@ -8,6 +8,7 @@ use safezone_rules::Rule;
 use super::grouped::{GroupedRule, ScopePart};
 use super::handover::Handovers;
 use super::stopwatch::Stopwatch;
+use super::view::FixedView;
 use crate::message::{Aim, RuleIndex};
 use crate::monitor::ledger::{LedgerMonitor, Lister};
 use crate::monitor::plain::PlainMonitor;
@@ -98,6 +99,10 @@ pub(super) struct RunningRule {
     pub lister: Option<Lister>,
     /// Any edit ends them.
     pub handovers: Handovers,
+    /// Whether it is judged by [errands](super::lending). While one is under way, this only stands in for it, and has no monitors.
+    pub is_apart: bool,
+    /// What is served of it, if the sites may have changed since it was last judged.
+    pub fixed_view: Option<FixedView>,
 }
 
 impl RunningRule {
@@ -106,8 +111,18 @@ impl RunningRule {
         let places =
             regions.flat_map(|(place, it)| scopes[it.scope].members.iter().map(move |site| (*site, place)));
         let own = rule.is_grouped().then(GroupedRule::default);
-        let (blindness, lister, handovers) = Default::default();
-        Self { rule, places: places.collect(), monitored, own, blindness, lister, handovers }
+        let (blindness, lister, handovers, is_apart, fixed_view) = Default::default();
+        Self {
+            rule,
+            places: places.collect(),
+            monitored,
+            own,
+            blindness,
+            lister,
+            handovers,
+            is_apart,
+            fixed_view,
+        }
     }
 
     /// The place of the monitor that a site counts for, if any.
@@ -123,15 +138,16 @@ impl RunningRule {
         self.place_of(site, scopes).map(|place| &mut self.monitored[place])
     }
 
-    fn index(&self) -> RuleIndex {
-        self.monitored[0].monitor().index()
+    fn index(&self) -> Option<RuleIndex> {
+        Some(self.monitored.first()?.monitor().index())
     }
 
     /// Records without a key may move from region to region, each of which would be blind only after its idle sites' next
     /// heartbeat. So while no site at all has a key, a region is blind as soon as it has such records.
     /// See `a_rule_stays_blind_while_its_records_without_a_field_move_between_regions`.
     pub fn share_blindness(&mut self, now: Now, sites: &SiteTracker, scopes: &mut [Scope]) {
-        let (index, regions) = (self.index(), self.monitored.iter().map(|it| it.scope));
+        let Some(index) = self.index() else { return };
+        let regions = self.monitored.iter().map(|it| it.scope);
         if regions.len() == 1 || !regions.clone().any(|region| scopes[region].may_lack_keys(index)) {
             self.blindness = Blindness::default();
             return;

@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Leader;
-use super::rules::{Keyed, Monitored};
+use super::rules::{Keyed, Monitored, RunningRule};
 use crate::advice::LedgerSituation;
-use crate::message::Report;
+use crate::message::ledger::LedgerReport;
+use crate::message::{Report, RuleIndex};
 use crate::monitor::ledger::Posting;
 use crate::timing::PROMISE_MS;
 use crate::{Now, SiteId};
@@ -30,14 +31,29 @@ impl Leader {
         if self.sites.has_sent_too_much(now, site) {
             sections.iter_mut().for_each(|(_, section)| section.chunk.drop_bytes());
         }
-        for (index, running) in self.running.iter_mut().enumerate() {
+        self.deliver(now, site, || shared.clone(), &mut sections, |_| true);
+        if let Some(out) = &mut self.lending.out {
+            out.mail.push((now, site, shared.clone(), sections));
+        }
+    }
+
+    /// Gives a report to some of the keyed rules at hand, each with its sections.
+    pub(super) fn deliver(
+        &mut self,
+        now: Now,
+        site: SiteId,
+        report: impl Fn() -> Arc<Report>,
+        sections: &mut Vec<(RuleIndex, LedgerReport)>,
+        is_for: fn(&RunningRule) -> bool,
+    ) {
+        for (index, running) in self.running.iter_mut().enumerate().filter(|(_, it)| is_for(it)) {
             let monitored = running.monitored_at(site, &self.scopes);
             let Some(Keyed { monitor, .. }) = monitored.and_then(Monitored::keyed_mut) else {
                 continue;
             };
             let own = sections.extract_if(.., |(rule, _)| *rule == index).map(|(_, section)| section);
             let is_urgent = monitor.is_urgent();
-            monitor.receive(now, site, &shared, own, |bytes| self.line.afford_copy(now, bytes, is_urgent));
+            monitor.receive(now, site, &report(), own, |bytes| self.line.afford_copy(now, bytes, is_urgent));
         }
     }
 
@@ -76,7 +92,8 @@ impl Leader {
     /// Whether no rule is to wait for a site's large parts. Probation does not count while the site sends as fast as the
     /// leader lets it. With many rules on a busy leader, it might otherwise never be found to have caught up.
     pub(super) fn is_distrusted(&self, now: Now, site: SiteId) -> bool {
-        if !self.sites.is_on_probation(now, site) {
+        let was_trusted = self.lending.out.as_ref().is_some_and(|out| out.trusted.contains(&site));
+        if !self.sites.is_on_probation(now, site) || was_trusted {
             return false;
         }
         let monitors = || self.monitored_at(site).filter_map(Monitored::keyed).map(|it| &it.monitor);
@@ -89,6 +106,7 @@ impl Leader {
     /// Whether a site has yet to start some stream, to send bytes that it is known to have, or to answer.
     pub(super) fn owes_updates(&self, site: SiteId) -> bool {
         self.monitored_at(site).filter_map(Monitored::keyed).any(|it| it.monitor.lacks_updates(site))
+            || self.lending.out.as_ref().is_some_and(|out| out.owing.contains(&site))
     }
 
     /// Keyed rules follow the adviser, if there is one in place of the policy.
@@ -121,7 +139,7 @@ impl Leader {
             backlogs.extend(monitor.backlogs().into_iter().filter(|it| self.sites.is_attending(it.site)));
             owners.resize(backlogs.len(), nth);
         }
-        backlogs.extend(&hashes.0);
+        backlogs.extend(hashes.0.iter().chain(self.lending.out.iter().flat_map(|out| &out.backlogs)));
         let mut grants = self.line.share(now, &backlogs, self.fleet.sites.len());
         let hash_grants = grants.split_off(owners.len());
         for ((backlog, owner), bytes) in

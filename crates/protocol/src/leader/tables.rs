@@ -83,6 +83,7 @@ impl Leader {
 
     /// The store holds these tables.
     pub(super) fn follow_tables(&mut self, now: Now, tables: Tables) {
+        self.recall(now);
         for running in self.running.iter_mut().filter(|running| running.rule.table.is_some()) {
             let limits = Limits::new(running.rule.clone(), &tables);
             if !limits.has_table_of(&Limits::new(running.rule.clone(), &self.tables.running)) {

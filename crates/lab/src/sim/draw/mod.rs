@@ -360,6 +360,7 @@ impl Generator {
         plan.skew_ms = dice.pick(&[0, 100, 100]);
         plan.draw_network(seed);
         plan.work_scale = if self.is_large { WorkScale(1) } else { WorkScale::draw(seed) };
+        plan.errand_ms = super::work::draw_errand_ms(seed);
         plan
     }
 }
