@@ -3,19 +3,25 @@
 //! Storing the changes of a million keys takes seconds. In one commit they would outlast the read lease, and hold up every
 //! other alert.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::hash_map::Entry::Occupied;
-use hashbrown::{HashMap, HashTable};
+use hashbrown::{HashMap, HashSet, HashTable};
 
 use crate::store::{AlertState, Commit};
-use crate::{AlertId, Change, Group};
+use crate::{AlertId, Change, Cut, Group};
 
 /// About what a change and a state take if each is stored whole, besides the texts that name them.
 const CHANGE_BYTES: usize = 64;
 const STATE_BYTES: usize = 48;
+
+/// The same for a site's inputs in a cut. A record holds a quarter of a commit's room, which is enough since changes that share
+/// a cut go into columns. Inputs do not, and take 16 bytes.
+const INPUT_BYTES: usize = 4 * 16;
 
 /// While a rule has no more new changes than this, those that are not calm go ahead of the ones that wait.
 const OVERTAKING_MAX: usize = 1_000;
@@ -27,6 +33,8 @@ type StateUpdate = (AlertId, Option<AlertState>);
 struct Entry {
     /// That of its alert.
     hash: u64,
+    /// Those of its change's cut, unless the change before it has the same.
+    cut_bytes: usize,
     /// These are large, and a queue that grows moves all of its entries.
     change: Option<Box<Change>>,
     state: Option<Box<StateUpdate>>,
@@ -147,6 +155,7 @@ impl UnpublishedChanges {
             by_rule.get_mut(state.0.rule.as_str()).expect("it has each of the rules").1.push(Box::new(state));
         }
         for (rule, (mut entries, states)) in by_rule {
+            group_by_cut(&mut entries);
             let changes = entries.len();
             let mut last = HashTable::with_capacity(changes);
             for (index, entry) in entries.iter().enumerate() {
@@ -167,7 +176,7 @@ impl UnpublishedChanges {
                 let index = *found.or_insert(entries.len()).get();
                 match entries.get_mut(index) {
                     Some(entry) => entry.state = Some(state),
-                    None => entries.push(Entry { hash, change: None, state: Some(state) }),
+                    None => entries.push(Entry { hash, cut_bytes: 0, change: None, state: Some(state) }),
                 }
             }
             self.changes += changes;
@@ -239,30 +248,81 @@ impl Queue {
 
 impl Entry {
     fn of(change: Change) -> Self {
-        Self { hash: hash_of(&change.rule, &change.group), change: Some(Box::new(change)), state: None }
+        Self {
+            hash: hash_of(&change.rule, &change.group),
+            cut_bytes: 0,
+            change: Some(Box::new(change)),
+            state: None,
+        }
     }
 
     fn group(&self) -> Option<&Group> {
         self.change.as_ref().map(|change| &change.group).or(self.state.as_deref().map(|(id, _)| &id.group))
     }
 
-    fn bytes(&self) -> usize {
-        self.change.as_deref().map_or(0, bytes_of_change) + self.state.as_deref().map_or(0, bytes_of_state)
+    fn cut(&self) -> Option<&Arc<Cut>> {
+        cut_of(self.change.as_deref()?)
     }
+
+    fn bytes(&self) -> usize {
+        self.cut_bytes
+            + self.change.as_deref().map_or(0, bytes_of_change)
+            + self.state.as_deref().map_or(0, bytes_of_state)
+    }
+}
+
+/// A record has each cut that its changes name. So keys that were last cut at many ticks are put in the order of those, the latest
+/// first. No change passes one of the same alert, of the rule itself, or under other rules.
+fn group_by_cut(changes: &mut [Entry]) {
+    let tick = |entry: &Entry| Reverse(entry.cut().map(|cut| cut.tick));
+    if !changes.is_sorted_by_key(tick) {
+        let mut seen = HashSet::with_hasher(FixedState::default());
+        let may_swap = |last: &Entry, next: &Entry| {
+            let version =
+                |it: &Entry| it.change.as_ref().filter(|it| !it.group.is_empty()).map(|it| it.rules_version);
+            seen.insert(last.hash);
+            let may = version(last).is_some() && version(last) == version(next) && !seen.contains(&next.hash);
+            if !may {
+                seen = HashSet::with_hasher(FixedState::default());
+            }
+            may
+        };
+        changes.chunk_by_mut(may_swap).for_each(|run| run.sort_by_key(tick));
+    }
+    let mut last = None;
+    for entry in changes {
+        let Some((cut, bytes)) = entry.cut().map(|cut| (Arc::as_ptr(cut), bytes_of_cut(cut))) else {
+            continue;
+        };
+        entry.cut_bytes = if last.replace(cut).is_some_and(|last| last != cut) { bytes } else { 0 };
+    }
+}
+
+fn cut_of(change: &Change) -> Option<&Arc<Cut>> {
+    Some(&change.status.decision()?.cut)
 }
 
 fn hash_of(rule: &str, group: &Group) -> u64 {
     FixedState::default().hash_one((rule, group))
 }
 
-/// The rule and the bytes of each change and state.
+/// The rule and the bytes of each change and state. Each of a rule's cuts but the first counts once.
 fn sizes(commit: &Commit) -> impl Iterator<Item = (&str, usize)> {
-    let changes = commit.changes.iter().map(|change| (change.rule.as_str(), bytes_of_change(change)));
+    let mut cuts = BTreeMap::<&str, BTreeSet<_>>::new();
+    let changes = commit.changes.iter().map(move |change| {
+        let known = cuts.entry(&change.rule).or_default();
+        let new = cut_of(change).filter(|cut| known.insert(Arc::as_ptr(cut)) && known.len() > 1);
+        (change.rule.as_str(), bytes_of_change(change) + new.map_or(0, |cut| bytes_of_cut(cut)))
+    });
     changes.chain(commit.alerts.iter().map(|update| (update.0.rule.as_str(), bytes_of_state(update))))
 }
 
 fn bytes_of_change(change: &Change) -> usize {
     CHANGE_BYTES + bytes_of_names(&change.rule, &change.group)
+}
+
+fn bytes_of_cut(cut: &Cut) -> usize {
+    INPUT_BYTES * cut.inputs.len()
 }
 
 fn bytes_of_state((id, _): &StateUpdate) -> usize {
