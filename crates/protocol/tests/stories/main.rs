@@ -10,6 +10,7 @@ mod edit_checks;
 mod edit_costs;
 mod edits_during_faults;
 mod edits_in_a_row;
+mod errands;
 mod estimates;
 mod floods;
 mod floors;

@@ -12,8 +12,8 @@ use safezone_protocol::site::{self, Boot, Site};
 use safezone_protocol::store::{AlertState, Fleet, OpenIncidents, Reply, Request, Rules, Stored};
 use safezone_protocol::wire::{Codec, Message};
 use safezone_protocol::{
-    AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, FleetId, Gap, GapKind, Gaps, Group,
-    GroupSums, KeySet, LogId, MachineTime, Now, Recollection, SealedTick, SiteId, Status, Term, Tick,
+    AlertId, Bounds, Caveat, Change, CoordinatorId, Edition, Epoch, Errand, FleetId, Gap, GapKind, Gaps,
+    Group, GroupSums, KeySet, LogId, MachineTime, Now, Recollection, SealedTick, SiteId, Status, Term, Tick,
     Uncounted, Witnessed, Work,
 };
 use safezone_rules::{GroupKey, Rule, RuleSet};
@@ -124,6 +124,10 @@ pub struct Stage {
     pub dead: Option<u8>,
     /// The coordinators take their messages, but do not step.
     pub are_busy: bool,
+    /// How long an errand takes, once [slow rules are lent](Self::lend_slow_rules).
+    pub errand_ms: u64,
+    /// Those that are under way, each with its coordinator and when it began.
+    errands: Vec<(u8, u64, Errand)>,
     /// Whether all messages about the mirrors are lost.
     pub loses_mirroring: bool,
     /// The bytes of those that have arrived.
@@ -276,6 +280,8 @@ impl Stage {
             cut_off: BTreeSet::new(),
             dead: None,
             are_busy: false,
+            errand_ms: 0,
+            errands: Vec::new(),
             loses_mirroring: false,
             mirror_bytes: 0,
             loses_views: false,
@@ -382,6 +388,11 @@ impl Stage {
         let adviser: Adviser = Arc::new(Once(advice));
         self.coordinators.iter_mut().for_each(|coordinator| coordinator.set_adviser(adviser.clone()));
         self
+    }
+
+    /// Has slow keyed rules judged by errands. Call it before the first step.
+    pub fn lend_slow_rules(&mut self) {
+        self.coordinators.iter_mut().for_each(Coordinator::lend_slow_rules);
     }
 
     /// Replaces the default bounds. Call it before the first step.
@@ -820,9 +831,16 @@ impl Stage {
     fn drive_coordinators(&mut self, now: Now) {
         let (dead, are_busy) = (self.dead, self.are_busy);
         for id in (0..self.coordinators.len() as u8).filter(|id| Some(*id) != dead && !are_busy) {
-            measure(&mut self.coordinators[usize::from(id)], &mut self.work_of_step, |it| {
-                it.handle_step(now.on_a_right_clock())
-            });
+            let coordinator = &mut self.coordinators[usize::from(id)];
+            let is_done = |(of, since_ms, _): &mut (u8, u64, _)| {
+                *of == id && now.steady_ms - *since_ms >= self.errand_ms
+            };
+            for (.., errand) in self.errands.extract_if(.., is_done) {
+                errand.run();
+                coordinator.handle_errand(now.on_a_right_clock(), &errand);
+            }
+            measure(coordinator, &mut self.work_of_step, |it| it.handle_step(now.on_a_right_clock()));
+            self.errands.extend(coordinator.take_errand().map(|errand| (id, now.steady_ms, errand)));
             if let Some(lease) = self.coordinators[usize::from(id)].view(now.on_a_right_clock()) {
                 self.records.note_lease(id, lease);
             }
