@@ -52,6 +52,7 @@ pub struct Plan {
     /// How long the coordinators' work takes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub work_scale: WorkScale,
+    // Off by default, since the saved plans were shrunk without it. `sim --errands` turns it on. See journal/errands.md.
     /// With this, slow keyed rules are judged by errands, as in the daemon. Each comes back up to so much later than its work explains.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub errand_ms: Option<u64>,

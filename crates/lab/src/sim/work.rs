@@ -55,9 +55,8 @@ impl WorkScale {
 }
 
 /// See [`Plan::errand_ms`](super::Plan::errand_ms). It has dice of its own.
-pub(super) fn draw_errand_ms(seed: u64) -> Option<u64> {
-    let choices = [None, Some(0), Some(30), Some(300)];
-    *choices.choose(&mut SmallRng::seed_from_u64(seed ^ 0xe22a)).expect("there is a choice")
+pub(super) fn draw_errand_ms(seed: u64) -> u64 {
+    *[0, 30, 300].choose(&mut SmallRng::seed_from_u64(seed ^ 0xe22a)).expect("there is a choice")
 }
 
 /// A coordinator takes in its sites' messages one after another.

@@ -150,6 +150,9 @@ struct Generator {
     /// Ask for queries and previews throughout every seed, and judge their answers
     #[arg(long, conflicts_with = "like")]
     queries: bool,
+    /// Have slow keyed rules judged beside the leader's steps, as the daemon does, and have that work come back up to 0.3 s late.
+    #[arg(long, conflicts_with = "like")]
+    errands: bool,
     // Off by default, since it says nothing of how often fresh seeds fail. Give it the plans that failed, after you have
     // mended them. journal/wrong-seeds.md has its rate of finds.
     /// Make each seed a variation of one of these saved plans, with its faults moved and up to three more
@@ -190,6 +193,7 @@ impl Generator {
             has_pairs: self.pairs,
             has_distinct: self.distinct,
             has_queries: self.queries,
+            has_errands: self.errands,
             without: self.without.clone(),
         }
     }

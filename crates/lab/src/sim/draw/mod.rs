@@ -99,6 +99,8 @@ pub struct Generator {
     pub has_distinct: bool,
     /// See [`Plan::has_queries`].
     pub has_queries: bool,
+    /// See [`Plan::errand_ms`].
+    pub has_errands: bool,
     /// What is never drawn.
     pub without: Vec<Feature>,
 }
@@ -131,6 +133,7 @@ impl Generator {
             ("pairs", self.has_pairs),
             ("distinct", self.has_distinct),
             ("queries", self.has_queries),
+            ("errands", self.has_errands),
         ];
         kinds.into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
     }
@@ -140,7 +143,8 @@ impl Generator {
         let shippers = if seed.is_multiple_of(2) { Shippers::Nameless } else { Shippers::Named };
         let plan =
             Plan { shippers: self.has_sources.then_some(shippers), ..self.draw_with_default_patience(seed) };
-        let plan = Plan { has_queries: self.has_queries, ..plan };
+        let errand_ms = self.has_errands.then(|| super::work::draw_errand_ms(seed));
+        let plan = Plan { has_queries: self.has_queries, errand_ms, ..plan };
         let plan = if self.has_pairs { pairs::add(plan) } else { plan };
         // Data that stand still show nothing once a site has run out.
         if self.is_still || self.without.contains(&Feature::UnseenFor) { plan } else { patience::add(plan) }
@@ -360,7 +364,6 @@ impl Generator {
         plan.skew_ms = dice.pick(&[0, 100, 100]);
         plan.draw_network(seed);
         plan.work_scale = if self.is_large { WorkScale(1) } else { WorkScale::draw(seed) };
-        plan.errand_ms = super::work::draw_errand_ms(seed);
         plan
     }
 }

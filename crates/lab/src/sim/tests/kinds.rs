@@ -67,6 +67,19 @@ fn the_first_48_fleets_of_pairs_break_no_promise() {
 }
 
 #[test]
+fn the_first_90_fleets_whose_slow_rules_are_lent_break_no_promise() {
+    let generator = Generator { has_errands: true, ..Generator::default() };
+    let kinds = [
+        (0..48, generator.clone()),
+        (48..60, Generator { is_crowded: true, ..generator.clone() }),
+        (60..72, Generator { has_successions: true, ..generator.clone() }),
+        (72..81, Generator { has_tables: true, ..generator.clone() }),
+        (81..90, Generator { has_restores: true, ..generator }),
+    ];
+    kinds.into_iter().for_each(|(seeds, generator)| _ = assert_keep_the_promises(seeds, &generator));
+}
+
+#[test]
 fn the_first_24_fleets_that_are_queried_break_no_promise() {
     let generator = Generator { has_queries: true, ..Generator::default() };
     let kinds = [
