@@ -315,8 +315,8 @@ impl Sender {
                 return self.reserve();
             }
         };
-        // The leader takes silence for good news, unless the site has promised to speak.
-        let may_wait = may_wait && self.may_skip();
+        // The leader takes silence for good news, unless the site has promised to speak. A reply may take that promise back.
+        let may_wait = may_wait && self.may_skip() && matches!(&frame, Frame::Reply(it) if it.update.again);
         self.write(&frame, if may_wait { Urgency::Silent } else { Urgency::Due });
     }
 

@@ -12,6 +12,10 @@ use crate::message::ledger::{Bucket, Direction, LEAST_PIECE, Mode};
 use crate::workers::Cost;
 use crate::{Now, SiteId, Tick};
 
+/// A reply that no round waits for goes with the site's next report, if it has no more statements than this. A larger one
+/// would hold up the update in that report.
+const MOST_RIDING: usize = 512;
+
 /// Some sites are to state some buckets in one mode.
 #[derive(Clone, Debug)]
 pub(super) struct ModeWish {
@@ -163,6 +167,7 @@ impl LedgerMonitor {
         }
         // A reply is one frame, and neither end does anything else while it works on one.
         for (site, draft) in &mut batch {
+            draft.may_wait |= !unsent.is_awaited && draft.len() <= MOST_RIDING;
             let rest = draft.split_off(LEAST_PIECE.max(*changes_per_step));
             unsent.directions.extend(rest.map(|rest| (*site, rest)));
         }
