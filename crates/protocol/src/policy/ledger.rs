@@ -95,8 +95,14 @@ impl LedgerPolicy {
         let mut sites =
             if open.is_empty() && !self.is_rushed { Vec::new() } else { prover.panel().sites().to_vec() };
         let (is_slow, left) = (monitor.cadence().is_slow, prover.cheap_steps().saturating_sub(steps));
+        let largest_first = |site: &SiteId| Reverse(prover.feed(*site).map(|feed| feed.size()));
         if left == 0 {
-            return self.direct(sites, &ahead::brittle_buckets(prover, open));
+            let mut advice = self.direct(sites.clone(), &[]);
+            if !open.is_empty() {
+                sites.sort_by_cached_key(largest_first);
+                advice.extend(ahead::advice(prover, &sites, sites.len()));
+            }
+            return advice;
         }
         if !is_slow && sites.len() < FEW_SITES {
             return self.direct(sites, &[]);
@@ -111,17 +117,18 @@ impl LedgerPolicy {
         }
         let growth = if is_slow { GROWTH } else { URGENT_GROWTH };
         let [before, reached] = [left + 1, left].map(|left| sites.len().div_ceil(growth.pow(left)));
-        sites.sort_by_cached_key(|site| Reverse(prover.feed(*site).map(|feed| feed.size())));
-        sites.truncate(reached);
+        sites.sort_by_cached_key(largest_first);
         let can_help = |site: &SiteId| {
             prover.panel().is_selective(*site)
                 && !open.iter().all(|bucket| prover.book().pushers(*bucket)(*site))
         };
-        if !sites[if steps == 0 { 0 } else { before }..].iter().any(can_help) {
+        if !sites[if steps == 0 { 0 } else { before }..reached].iter().any(can_help) {
             return vec![LedgerAdvice::Pass];
         }
+        let ahead = ahead::advice(prover, &sites, reached);
+        sites.truncate(reached);
         sites.sort_unstable();
-        self.direct(sites, open)
+        self.direct(sites, open).into_iter().chain(ahead).collect()
     }
 
     /// Has some sites, which are in order, push these buckets and the waning ones.

@@ -45,6 +45,7 @@ mod outages;
 mod pages;
 mod records;
 mod regions;
+mod releases;
 mod restarts;
 mod restores;
 mod returns;

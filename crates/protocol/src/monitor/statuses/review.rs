@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use safezone_rules::Rule;
 
 use super::prover::Parts;
+use super::watch::RESTATED_AFTER_TICKS;
 use super::{Monitor, Prover, Slot};
 use crate::monitor::parts::evidence::{failing, fires_on_silence};
 use crate::monitor::scope::Scope;
@@ -32,7 +33,17 @@ pub(super) struct Reviews {
     next: Option<Slot>,
 }
 
+fn reviewed_in_a_round(sites: usize) -> usize {
+    (COMPARED_SITES / sites.max(1)).max(REVIEWED_MIN)
+}
+
 impl<P: Prover + ?Sized> Monitor<P> {
+    /// About how many rounds pass until each of so many incidents is cut again, if floors prove them and so hide their values.
+    pub fn rounds_between_restatings(&self, incidents: usize, sites: usize) -> u64 {
+        let in_turn = incidents / reviewed_in_a_round(sites).min(RESTATED_MAX);
+        RESTATED_AFTER_TICKS.div_ceil(self.subject.cadence.interval).max(in_turn as u64)
+    }
+
     /// Reviews the next open incidents, if a round has come since the last time.
     pub(super) fn review(&mut self, scope: &Scope) {
         let (round, reviews) = (self.keys.round(), &mut self.reviews);
@@ -44,7 +55,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
             (reviews.began, reviews.next) = (round, Some(0));
         }
         let Some(first) = reviews.next.take() else { return };
-        let room = (COMPARED_SITES / scope.members.len().max(1)).max(REVIEWED_MIN);
+        let room = reviewed_in_a_round(scope.members.len());
         let mut slots = Vec::from_iter(self.keys.open_incidents_from(first).take(room + 1));
         reviews.next = slots.split_off(slots.len().min(room)).pop();
         if slots.is_empty() {

@@ -22,6 +22,9 @@ use crate::{
     Unseen,
 };
 
+/// An incident is restated no sooner than this. With a heartbeat and a pass of the reviews, it is under a minute.
+pub(super) const RESTATED_AFTER_TICKS: u64 = 40_000 / TICK_MS;
+
 /// What a key's sums at one tick can be used for.
 #[derive(Clone, Debug, Default)]
 pub(in crate::monitor) struct Basis {
@@ -140,9 +143,6 @@ struct Refresh {
 }
 
 impl Refresh {
-    /// With a heartbeat and a pass of the reviews, this is under a minute.
-    const AFTER_TICKS: u64 = 40_000 / TICK_MS;
-
     /// A value is restated once it has moved by this part.
     const MOVE: f64 = 0.1;
 
@@ -221,7 +221,7 @@ impl Watch {
             return;
         };
         // Takeovers in a row must not put off the restating of its value, nor bring that of all keys forward.
-        let checked = first_round - first_round.since(cut.tick) % Refresh::AFTER_TICKS;
+        let checked = first_round - first_round.since(cut.tick) % RESTATED_AFTER_TICKS;
         self.refresh = Refresh { value: Some(value), ..Refresh::after(&change.status, found, checked) };
         (self.flaw, self.shown.gist, self.shown_at) = (flaw, Some(change.status.gist()), cut.tick);
         self.evidence = Some(Evidence {
@@ -407,7 +407,7 @@ impl Watch {
     /// Asks for a cut at this `round` to restate its incident on, unless that is young or its `value` is known to be no news.
     pub fn refresh_if_stale(&mut self, round: Tick, value: Option<f64>) -> bool {
         let is_due = self.shown.gist.is_some_and(Gist::is_across)
-            && round >= self.refresh.checked + Refresh::AFTER_TICKS
+            && round >= self.refresh.checked + RESTATED_AFTER_TICKS
             && value.is_none_or(|value| self.refresh.is_stale(value));
         let is_due = is_due || self.refresh.has_site_returned;
         self.refresh.due = is_due.then_some(round);

@@ -7,10 +7,11 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use safezone_zones::KeyZones;
 
-use crate::SiteId;
 use crate::advice::LedgerAdvice;
 use crate::message::ledger::{Bucket, KeyId, Mode, Statement};
+use crate::monitor::KeyedProver;
 use crate::monitor::ledger::LedgerMonitor;
+use crate::{SiteId, Tick};
 
 /// A review goes through at least this many statements in one step of the leader. It ends once so many for each tick of its
 /// round have been found to need pushing.
@@ -34,13 +35,17 @@ const LAST_RELEASE_ROUNDS: u64 = 3;
 const FEW_ACROSS: usize = 200;
 
 /// Keys on close floors open more often. With no more pushed keys than this, the orders would cost more than the floors save.
-pub(super) const FEW_PUSHED: usize = 2_000;
+const FEW_PUSHED: usize = 2_000;
 
 /// A key that fires is given floors only if it has this many times the records that it needs.
 const SPARE_RECORDS: i128 = 2;
 
-/// And only if its margin would last for so many passes like the last.
-const LASTING_PASSES: f64 = 8.0;
+/// And only if a site's sums would change more than so many times before the key is cut to be restated. To release it and
+/// to ask for it again take a directive and a statement each.
+const WORTH_CHANGES: f64 = 4.0;
+
+/// Floors are set only for a key whose cover would last for so many rounds at its present pace.
+const LASTING_ROUNDS: f64 = 30.0;
 
 /// A key keeps its largest lenders: at least so many, and enough to cover its debts and their noise so many times more.
 const LEAST_LENDERS: usize = 8;
@@ -48,6 +53,9 @@ const AMPLE_COVER: f64 = 3.0;
 
 /// A key that fires needs room for so many times its noise, since no reply about it can wait once it is open.
 const FIRING_ROOM: f64 = 2.0;
+
+/// With the 3 s deadline a calm key needs room for so many, or else it would soon be brittle, and be asked for again.
+const URGENT_ROOM: f64 = 3.0;
 
 /// What floors lose moves by about this part too, as they are rounded anew.
 const LOSS_NOISE: f64 = 0.15;
@@ -66,9 +74,30 @@ pub(super) struct Releases {
     losses: HashMap<Bucket, (Mode, f64), FixedState>,
     /// The sites that would still push something.
     pushing: FixedBitSet,
-    /// The records and the cover of each key that could fire on floors, in this pass through the keys and in the last. One that stays
-    /// the same costs nothing to push, and one that wanes would soon be open again.
-    records: [HashMap<Bucket, (i128, f64), FixedState>; 2],
+    /// How the keys stood in this pass through them, and in the last.
+    looks: [HashMap<Bucket, Look, FixedState>; 2],
+}
+
+/// How a key stood at one round.
+#[derive(Clone, Copy, Debug)]
+struct Look {
+    tick: Tick,
+    records: i128,
+    cover: f64,
+}
+
+impl Look {
+    /// Whether floors in this mode would stand for long, by how the key has moved since the `last` look.
+    fn is_lasting(self, last: Self, mode: Mode, interval: u64) -> bool {
+        let rounds = (self.tick.since(last.tick) / interval).max(1);
+        let fall = LASTING_ROUNDS * (last.cover - self.cover) / rounds as f64;
+        match mode {
+            // A key that stays the same costs nothing to push.
+            Mode::Fire => self.records != last.records && self.cover > fall,
+            // While a key recovers, each site's floor would keep rising. Once it has, few sites need to lend at all.
+            _ => self.cover > fall.abs(),
+        }
+    }
 }
 
 impl Releases {
@@ -87,7 +116,7 @@ impl Releases {
             return false;
         }
         let (prover, mut work) = (monitor.prover(), 0);
-        let (book, crew) = (prover.book(), prover.crew());
+        let (book, crew, cadence) = (prover.book(), prover.crew(), monitor.cadence());
         let mut rest =
             book.fetching(prover.pushed().range(self.next..).copied(), |bucket| *bucket).peekable();
         let (most, mut slice) =
@@ -102,27 +131,32 @@ impl Releases {
             |(bucket, _)| *bucket,
             |&(bucket, _)| {
                 let prospect = Prospect::of(monitor, bucket);
-                let firing =
-                    prospect.as_ref().filter(|it| it.mode == Mode::Fire).map(|it| (it.records, it.cover));
-                let is_worth = |(records, cover): (i128, f64)| {
-                    let last = self.records[1].get(&bucket);
-                    last.is_some_and(|last| last.0 != records && cover > LASTING_PASSES * (last.1 - cover))
-                };
-                let prospect = prospect.filter(|_| firing.is_none_or(is_worth));
+                let last = self.looks[1].get(&bucket);
+                // A slow rule has the time to ask for a calm key again, and pays nine times as long for each look.
+                let look = prospect.as_ref().filter(|it| it.mode == Mode::Fire || !cadence.is_slow);
+                let look = look.map(|it| Look { tick: prover.tick(), records: it.records, cover: it.cover });
+                let prospect = prospect.filter(|it| {
+                    look.is_none_or(|now| {
+                        last.is_some_and(|last| now.is_lasting(*last, it.mode, cadence.interval))
+                    })
+                });
                 let mode = prospect.as_ref().and_then(|it| it.bearable_loss(monitor, bucket));
                 let spare = prospect.zip(mode).filter(|(_, (mode, _))| *mode == Mode::Lend);
                 let spare = spare.and_then(|(it, (_, loss))| it.spare_lenders(monitor, bucket, loss));
-                (firing, mode, spare.unwrap_or_default())
+                (look, mode, spare.unwrap_or_default())
             },
         );
-        for ((bucket, cost), (firing, mode, spare)) in slice.into_iter().zip(weighed) {
+        for ((bucket, cost), (look, mode, spare)) in slice.into_iter().zip(weighed) {
             if self.cells_left == 0 {
                 self.next = bucket;
                 return true;
             }
-            self.records[0].extend(firing.map(|records| (bucket, records)));
+            let is_first_look = look.is_some() && !self.looks[1].contains_key(&bucket);
+            self.looks[0].extend(look.map(|look| (bucket, look)));
             self.losses.extend(mode.map(|mode| (bucket, mode)));
-            self.cells_left = self.cells_left.saturating_sub(if mode.is_none() { cost } else { 0 });
+            if mode.is_none() && !is_first_look {
+                self.cells_left = self.cells_left.saturating_sub(cost);
+            }
             match mode {
                 Some((mode, _)) => book.row_pushers(bucket).for_each(|site| {
                     let mode = if spare.contains(site.index()) { Mode::Owe } else { mode };
@@ -136,7 +170,7 @@ impl Releases {
             return self.cells_left == 0;
         }
         (self.next, self.cells_left) = (0, 0);
-        self.records[1] = std::mem::take(&mut self.records[0]);
+        self.looks[1] = std::mem::take(&mut self.looks[0]);
         true
     }
 
@@ -188,9 +222,8 @@ impl Releases {
         round: u64,
         opened: Option<u64>,
     ) -> Vec<LedgerAdvice> {
-        let expects_orders = !monitor.cadence().is_slow
-            && monitor.prover().pushed().len() <= FEW_PUSHED
-            && opened.is_some_and(|opened| round < opened + RELEASE_ROUNDS);
+        let expects_orders =
+            !monitor.cadence().is_slow && opened.is_some_and(|opened| round < opened + RELEASE_ROUNDS);
         let is_worth = |site: &SiteId, all: &mut Vec<_>| {
             let may_fall_silent = !monitor.cadence().is_slow && !self.pushing.contains(site.index());
             if expects_orders && !may_fall_silent {
@@ -223,6 +256,8 @@ struct Prospect {
     share: f64,
     /// See [`KeyZones::noise`].
     noise: f64,
+    /// So many times that must be left of the cover.
+    noises: f64,
 }
 
 impl Prospect {
@@ -244,13 +279,21 @@ impl Prospect {
             Some(_) => return None,
         };
         let cover = floors + margin(zones, mode, share, &key.sums);
-        Some(Self { key: key.id, mode, records, floors, cover, share, noise: zones.noise(&key.sums) })
+        let noises = match mode {
+            Mode::Fire => FIRING_ROOM,
+            _ if monitor.cadence().is_slow => 1.0,
+            _ => URGENT_ROOM,
+        };
+        Some(Self { key: key.id, mode, records, floors, cover, share, noise: zones.noise(&key.sums), noises })
     }
 
     /// The widest floors that leave the room, and how much of the cover they would lose.
     fn bearable_loss(&self, monitor: &LedgerMonitor, bucket: Bucket) -> Option<(Mode, f64)> {
         let (prover, dims) = (monitor.prover(), monitor.rule().condition.dims());
-        let zones = prover.zones_of(self.key).filter(|_| self.cover >= self.noise)?;
+        let zones = prover.zones_of(self.key).filter(|_| self.cover >= self.room(0.0))?;
+        if self.mode == Mode::Fire && !self.is_busy(monitor, bucket) {
+            return None;
+        }
         let close = if self.mode == Mode::Fire { Mode::FireClosely } else { Mode::LendClosely };
         let (mut floors, mut share) = ([self.mode, close].map(|mode| (mode, self.floors)), self.share);
         for (site, statement) in prover.book().cells(bucket) {
@@ -268,6 +311,27 @@ impl Prospect {
         let losses = floors.map(|(mode, total)| (mode, self.cover - total - kept));
         let choices = if prover.pushed().len() > FEW_PUSHED { 2 } else { 1 };
         losses.into_iter().take(choices).find(|(_, loss)| self.cover - loss >= self.room(*loss))
+    }
+
+    /// Whether a key that fires changes so often at its sites that floors cost less than pushing, although each restating of
+    /// its incident has it pushed again. A site's sums change when a record enters the window or leaves it.
+    fn is_busy(&self, monitor: &LedgerMonitor, bucket: Bucket) -> bool {
+        let (prover, rule) = (monitor.prover(), monitor.rule());
+        let window = rule.windows.iter().map(|it| it.ticks).min().unwrap_or(1) as f64;
+        let rounds = monitor.rounds_between_restatings(prover.across().len(), prover.panel().sites().len());
+        let gain = |records: f64| {
+            let moved = 2.0 * records * monitor.cadence().interval as f64 / window;
+            rounds as f64 * (1.0 - libm::exp(-moved)) - WORTH_CHANGES
+        };
+        let of_site = |(_, statement)| match statement {
+            Statement::Pushes(rows) => {
+                Some(gain(rule.condition.count(&rows.get(self.key, rule.condition.dims())?) as f64))
+            }
+            _ => None,
+        };
+        // Sites of equal size would gain most, and that takes no look at each.
+        gain(self.records as f64 / prover.book().holder_count(bucket).max(1) as f64) > 0.0
+            && prover.book().cells(bucket).filter_map(of_site).sum::<f64>() >= 0.0
     }
 
     /// The sites that need not lend, if floors at all of them would have this `loss`. Most then have nothing to state.
@@ -296,7 +360,7 @@ impl Prospect {
 
     /// What floors that lose so much must leave of the cover.
     fn room(&self, loss: f64) -> f64 {
-        self.noise * (if self.mode == Mode::Fire { FIRING_ROOM } else { 1.0 }) + LOSS_NOISE * loss
+        self.noise * self.noises + LOSS_NOISE * loss
     }
 }
 
