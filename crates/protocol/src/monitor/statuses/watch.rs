@@ -424,14 +424,6 @@ impl Watch {
             && self.evidence.as_ref().is_some_and(|it| it.sides.status.seen > Some(Level::Back))
     }
 
-    /// Whether it waits to fire until after `tick`, and a proof that it is across would keep that wait going.
-    pub fn may_wait_on_floors(&self, tick: Tick) -> bool {
-        !self.alert.must_recover()
-            && self.crowded_site().is_none()
-            && self.evidence.as_ref().is_some_and(|it| it.sides.status.is_across() && it.sides.page.is_across())
-            && self.wait_ends() > Some(tick)
-    }
-
     /// If its windows were empty at two ticks, and overlap, then they were at every tick between. So keys that have gone
     /// recover even if they are too many to be cut once in a lease.
     fn note_emptiness(&mut self, rule: &Rule, tick: Tick) {

@@ -270,8 +270,7 @@ impl Prospect {
         let may_fire = |slot| {
             let is_worth = prover.across().len() > FEW_ACROSS
                 && records >= SPARE_RECORDS * i128::from(zones.least_records());
-            let waits_long = keys.may_wait_on_floors(slot, prover.tick() + 2 * monitor.cadence().interval);
-            is_worth && (waits_long || keys.may_fire_on_floors(slot) && !keys.is_to_be_restated(slot))
+            is_worth && keys.may_fire_on_floors(slot) && !keys.is_to_be_restated(slot)
         };
         // The leader keeps the whole of a limit on a total in a proof that a key fires. Otherwise each site takes its share.
         let (mode, floors, share) = match prover.slot_of(key.id).filter(|slot| keys.has_alert(*slot)) {
@@ -318,9 +317,6 @@ impl Prospect {
     /// its incident has it pushed again. A site's sums change when a record enters the window or leaves it.
     fn is_busy(&self, monitor: &LedgerMonitor, bucket: Bucket) -> bool {
         let (prover, rule) = (monitor.prover(), monitor.rule());
-        if prover.slot_of(self.key).is_some_and(|slot| !monitor.keys().must_recover(slot)) {
-            return true;
-        }
         let window = rule.windows.iter().map(|it| it.ticks).min().unwrap_or(1) as f64;
         let rounds = monitor.rounds_between_restatings(prover.across().len(), prover.panel().sites().len());
         let gain = |records: f64| {

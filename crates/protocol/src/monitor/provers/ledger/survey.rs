@@ -136,7 +136,7 @@ impl LedgerProver {
         let stays_firing = |slot| {
             attendance != Attendance::Flawed
                 && keys.is_whole(slot) != attendance.lacks_sites()
-                && (keys.may_fire_on_floors(slot) || keys.may_wait_on_floors(slot, self.tick))
+                && keys.may_fire_on_floors(slot)
                 && !(restates && keys.is_to_be_restated(slot))
         };
         let tally = self.tally(bucket);

@@ -106,11 +106,6 @@ impl Keys {
         self.watches.get(slot).is_some_and(Watch::may_fire_on_floors)
     }
 
-    /// The same for a key that waits to fire until after `tick`.
-    pub fn may_wait_on_floors(&self, slot: Slot, tick: Tick) -> bool {
-        self.watches.get(slot).is_some_and(|watch| watch.may_wait_on_floors(tick))
-    }
-
     /// Whether a calm key lacks only a whole cut to be SAFE, and is settled at the judged tick `due`.
     pub fn may_rest_on_floors(&self, slot: Slot, due: Tick) -> bool {
         let lacks_cut = |watch: &Watch| watch.flaw.is_some() && watch.alert.is_calm();
