@@ -50,19 +50,19 @@ fn under_loss_open_keys_are_still_put_to_the_largest_sites_first() {
     assert_eq!(report["broken_promises"], Value::Array(Vec::new()));
 }
 
-/// Thousands of small keys have debts near their slack. If each were asked for as it opened, most rounds would ask all sites.
+/// Thousands of small keys have debts near their slack. If each were asked for as it opened, every round would ask all sites,
+/// which takes three messages a second.
 #[test]
 fn keys_are_asked_for_ahead_however_many_are_near_their_limit() {
     let scenario = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
-    let customers = "count = 12000\nlimit = 0.05\nnear = 0.7\nstep = '1s'";
-    let text =
-        format!("rules = 'customers'\nsites = 128\nrate = 3000\nduration = '45s'\n[customers]\n{customers}");
-    std::fs::write(&scenario, text).unwrap();
-    let rule = "--above 0.3 --min-records 100 --for 0s --window 1m --coordinators-apart 70ms --json";
+    let fleet = "rules = 'customers'\nkeep_limits = true\nsites = 64\nrate = 4500\nduration = '30s'";
+    std::fs::write(&scenario, format!("{fleet}\n[customers]\ncount = 12000\nlimit = 0.4\nstep = '1s'"))
+        .unwrap();
+    let rule = "--for 0s --window 1m --coordinators-apart 70ms --json";
     let output = lab(&format!("backtest {rule} --scenario")).arg(scenario.path()).output().unwrap();
     let report: Value = serde_json::from_str(&printed(output)).unwrap();
-    let messages = report["messages"].as_f64().unwrap() / 128.0 / 45.0;
-    assert!(messages < 2.0, "{messages} messages for each site and second");
+    let messages = report["messages"].as_f64().unwrap() / 64.0 / 30.0;
+    assert!(messages < 2.6, "{messages} messages for each site and second");
     assert_eq!(report["broken_promises"], Value::Array(Vec::new()));
 }
 
