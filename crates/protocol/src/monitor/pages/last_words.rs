@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use safezone_rules::Rule;
 
 use super::comeback::{LONG, say_too_little};
@@ -199,19 +200,7 @@ impl LastWords {
         let until = tick + rule.span_ticks().min(rule.unseen_for_ticks());
         let dropped = self.by_site.extract_if(.., |site, (word, _)| !keep(*site, word));
         let dropped = Vec::from_iter(dropped);
-        for (kept, kept_since) in self.by_site.values_mut().filter(|(kept, _)| !kept.totals.is_empty()) {
-            // One that was unseen as this one left shows nothing of how a total has fallen since. A negative part stays in
-            // the total, or is added if it had left by then, or its return would look like a fall.
-            for (_, (other, since)) in dropped.iter().filter(|(_, (_, since))| since <= kept_since) {
-                let was_in_total = *since >= kept.totals_tick.min(*kept_since);
-                let part = |key| other.part_of_totals(key).filter(|it| is_negative(rule, it) != was_in_total);
-                let less = |(key, total): (KeyId, &[i128])| match part(key) {
-                    Some(part) if was_in_total => (key, difference(total, part)),
-                    part => (key, add_up(total.len(), part.into_iter().chain([total]))),
-                };
-                kept.totals = kept.totals.iter().map(less).collect();
-            }
-        }
+        self.take_out_of_totals(rule, dropped.iter().map(|(_, it)| it));
         self.has_news |= !dropped.is_empty();
         let recalled = std::mem::take(&mut self.recalled);
         let all = recalled.iter().chain(dropped.iter().map(|(site, (word, _))| (site, word)));
@@ -221,5 +210,40 @@ impl LastWords {
             self.former = (recalled, tick);
         }
         self.lent.retain(|_, (until, floors)| tick < *until && !floors.is_empty());
+    }
+
+    /// A site that was unseen as another left shows nothing of how a total has fallen since. A negative part stays in the total,
+    /// or is added if it had left by then, or its return would look like a fall.
+    fn take_out_of_totals<'a>(&mut self, rule: &Rule, dropped: impl Iterator<Item = &'a (LastWord, Tick)>) {
+        let (dropped, mut changes) =
+            (Vec::from_iter(dropped.sorted_by_key(|(_, since)| *since)), BTreeMap::new());
+        // What those up to `end` add to a total that had the ones from `start` on. Sites that left together share it.
+        let change_by = |&(start, end): &(usize, usize)| {
+            let mut change = BTreeMap::new();
+            for (nth, (word, _)) in dropped[..end].iter().enumerate() {
+                let keys = word.sums.rows().keys().iter().merge(word.earlier.keys()).dedup();
+                let parts = keys.filter_map(|key| Some((*key, word.part_of_totals(*key)?)));
+                for (key, part) in parts.filter(|(_, part)| is_negative(rule, part) == (nth < start)) {
+                    let all = change.entry(key).or_insert_with(|| vec![0; part.len()]);
+                    *all = if nth < start {
+                        add_up(part.len(), [&all[..], part])
+                    } else {
+                        difference(all, part)
+                    };
+                }
+            }
+            change
+        };
+        for (kept, kept_since) in self.by_site.values_mut().filter(|(kept, _)| !kept.totals.is_empty()) {
+            let start = dropped.partition_point(|(_, since)| *since < kept.totals_tick.min(*kept_since));
+            let end = dropped.partition_point(|(_, since)| since <= kept_since);
+            let change = changes.entry((start, end)).or_insert_with_key(change_by);
+            if !change.is_empty() {
+                let changed = |(key, total): (KeyId, &[i128])| {
+                    (key, add_up(total.len(), change.get(&key).map(Vec::as_slice).into_iter().chain([total])))
+                };
+                kept.totals = kept.totals.iter().map(changed).collect();
+            }
+        }
     }
 }
