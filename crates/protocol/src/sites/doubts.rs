@@ -7,7 +7,10 @@ use safezone_rules::Rule;
 
 use crate::message::RuleIndex;
 use crate::store::lineage::FleetLoss;
-use crate::{Caveat, Edition, Gaps, Inputs, Lineage, LogId, Reason, SiteId, Tick};
+use crate::{Caveat, Edition, Gap, Gaps, Inputs, Lineage, LogId, Reason, SiteId, Tick};
+
+/// One site's gaps, for each rule that has any.
+pub(super) type SiteGaps = Arc<Vec<(RuleIndex, Gaps)>>;
 
 /// The doubts about one set of sites, gathered once for all the rules over that set.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -32,9 +35,10 @@ pub(crate) struct Doubts {
     /// One site whose sums are not whole, for each rule that has any.
     flaws: BTreeMap<RuleIndex, (SiteId, Caveat)>,
     crowded: BTreeMap<RuleIndex, SiteId>,
-    /// What the present sites have said that their sums do not cover, by rule and site. Copies share it, since each rule
-    /// may take one in each step.
-    gaps: Arc<BTreeMap<RuleIndex, BTreeMap<SiteId, Gaps>>>,
+    /// What the present sites have said that their sums do not cover. Each rule may take a copy in each step.
+    gaps: Arc<Vec<(SiteId, SiteGaps)>>,
+    /// Those that forbid SAFE, by rule. After a restart of many sites they are far fewer.
+    lasting: Arc<BTreeMap<RuleIndex, Vec<(SiteId, Gap)>>>,
     /// The last tick of the input that each present site was found to have lost. It may not know that yet.
     losses: Vec<(SiteId, Tick)>,
     /// The last tick of the input that each site was found to have lost, whether or not it is present.
@@ -59,7 +63,8 @@ impl Doubts {
     ///
     /// A site reports at once when a cause begins or ends, but the extent of a gap at a cut is that in its sample.
     pub fn gaps(&self, index: RuleIndex, rule: &Rule, tick: Tick) -> BTreeMap<SiteId, Gaps> {
-        let mut gaps = self.gaps.get(&index).cloned().unwrap_or_default();
+        let all = self.gaps.iter().map(|(site, gaps)| (*site, Gaps::of_rule(gaps, index).of_every_key()));
+        let mut gaps = BTreeMap::from_iter(all.filter(|(_, gaps)| !gaps.is_empty()));
         for (site, through) in self.losses.iter().filter(|(_, through)| tick < *through + rule.reach_ticks())
         {
             gaps.entry(*site).or_default().note(Caveat::LostInput, *through);
@@ -81,10 +86,12 @@ impl Doubts {
     /// All that is wrong with the sites for a rule, whichever comes first.
     pub fn reasons(&self, index: RuleIndex) -> impl Iterator<Item = Reason> {
         let missing = (!self.missing.is_empty()).then_some(Reason::MissingSites);
-        let gaps = self.gaps.get(&index).into_iter().flatten().flat_map(|(site, gaps)| {
-            let lasting = gaps.iter().filter(|gap| gap.forbids_safe());
-            lasting.map(|gap| Reason::of_gap(*site, &gap.cause))
-        });
+        let gaps = self
+            .lasting
+            .get(&index)
+            .into_iter()
+            .flatten()
+            .map(|(site, gap)| Reason::of_gap(*site, &gap.cause));
         [self.ahead.map(Reason::StoreBehind), self.duplicate.map(Reason::DuplicateSite), missing]
             .into_iter()
             .flatten()
@@ -115,23 +122,15 @@ impl Doubts {
     }
 
     fn growing(&self, index: RuleIndex, is_wanted: impl Fn(&Caveat) -> bool) -> Option<Reason> {
-        let growing = |(site, gaps): (&SiteId, &Gaps)| {
-            let gap =
-                gaps.iter().find(|gap| gap.is_growing && gap.forbids_safe() && is_wanted(&gap.cause))?;
-            Some(Reason::of_gap(*site, &gap.cause))
-        };
-        self.gaps.get(&index)?.iter().find_map(growing)
+        let (site, gap) =
+            self.lasting.get(&index)?.iter().find(|(_, gap)| gap.is_growing && is_wanted(&gap.cause))?;
+        Some(Reason::of_gap(*site, &gap.cause))
     }
 
-    pub(super) fn add_gaps(
-        &mut self,
-        site: SiteId,
-        reported: &[(RuleIndex, Gaps)],
-        lost_through: Option<Tick>,
-    ) {
+    pub(super) fn add_gaps(&mut self, site: SiteId, reported: &SiteGaps, lost_through: Option<Tick>) {
         self.losses.extend(lost_through.map(|tick| (site, tick)));
-        let all = Arc::make_mut(&mut self.gaps);
-        for &(rule, ref gaps) in reported {
+        Arc::make_mut(&mut self.gaps).extend((!reported.is_empty()).then(|| (site, reported.clone())));
+        for &(rule, ref gaps) in reported.iter().filter(|(_, gaps)| gaps.forbid_safe()) {
             if gaps.has(&Caveat::TooManyGroups) {
                 self.crowded.entry(rule).or_insert(site);
             }
@@ -141,10 +140,8 @@ impl Doubts {
             {
                 self.flaws.insert(rule, (site, flaw.clone()));
             }
-            let gaps = gaps.of_every_key();
-            if !gaps.is_empty() {
-                all.entry(rule).or_default().insert(site, gaps);
-            }
+            let lasting = gaps.of_every_key().0.into_iter().filter(Gap::forbids_safe).map(|gap| (site, gap));
+            Arc::make_mut(&mut self.lasting).entry(rule).or_default().extend(lasting);
         }
     }
 

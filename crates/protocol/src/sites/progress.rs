@@ -6,13 +6,14 @@ use safezone_rules::{Rule, RuleSet};
 
 use super::blindness::Reported;
 use super::confirmations::{Confirmations, Floors};
+use super::doubts::SiteGaps;
 use super::former_rules::FormerRules;
 use super::identity::Identity;
 use super::integrity::LogIntegrity;
 use super::lease::{Lease, Presence};
 use super::{Arrival, MAX_LEAD_MS, is_timely, lag_ms};
 use crate::message::route::Route;
-use crate::message::{LogRepair, Report, RuleIndex, ToSite};
+use crate::message::{LogRepair, Report, ToSite};
 use crate::store::HighWaterMark;
 use crate::timing::PATIENCE_MS;
 use crate::{Caveat, CoordinatorId, Edition, Gaps, InputHealth, Lineage, Now, Term, Tick};
@@ -130,7 +131,7 @@ pub(super) struct SiteProgress {
     /// When the edition that it came with was made, if that is just like the one in force and the store has never had it.
     pub alike_since: Tick,
     /// What its sums did not cover when it last spoke, for each rule that has gaps.
-    pub gaps: Vec<(RuleIndex, Gaps)>,
+    pub gaps: SiteGaps,
     pub reported: Reported,
     pub input: Option<InputHealth>,
 }
@@ -219,7 +220,9 @@ impl SiteProgress {
         };
         if same_rules && (is_latest || self.disowns_more_rules(report)) {
             is_news |= !Gaps::are_alike(&self.gaps, &report.gaps);
-            self.gaps.clone_from(&report.gaps);
+            if *self.gaps != report.gaps {
+                self.gaps = report.gaps.clone().into();
+            }
         }
         let samples = same_rules && self.lease.heard_ms.is_some();
         let wants_probe = timely && expected.term.is_some() && self.is_unsettled(now, expected);
