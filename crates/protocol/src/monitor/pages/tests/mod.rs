@@ -4,6 +4,7 @@
 //! leader takes over from the stored state, with or without the last words. The real alert must do just what [`model`] does,
 //! and both must have the properties that are said to follow from the rules.
 
+mod last_words;
 mod model;
 mod ranges;
 
