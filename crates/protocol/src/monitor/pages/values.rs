@@ -13,6 +13,7 @@ use super::comeback::{Comeback, say_too_little};
 use super::machine::first_opened;
 use super::ranges::Zones;
 use crate::message::Goal;
+use crate::message::ledger::Sums;
 use crate::monitor::parts::Crowded;
 use crate::monitor::parts::alone::{Total, recount};
 use crate::monitor::parts::evidence::{excess_under, fires_on_silence};
@@ -250,7 +251,7 @@ impl<'a> Values<'a> {
 
     /// Whether a site's hole has reached a window of the past, of which its last word has nothing.
     fn lacks_its_past(&self, absent: &'a Absent<'a>) -> bool {
-        let Some(Word::Sums(word)) = self.words_of(absent).next().filter(|_| !absent.is_missing) else {
+        let Some(word) = (!absent.is_missing).then(|| self.last_sums_of(absent)).flatten() else {
             return false;
         };
         let each = izip!(&self.rule.windows, absent.weights(self.run, false), word);
@@ -260,8 +261,8 @@ impl<'a> Values<'a> {
 
     /// Whether a site's hole tilts a comparison of windows, and it has no last sums to fill that with.
     fn is_evened(&self, absent: &'a Absent<'a>) -> bool {
-        let has_sums = || matches!(self.words_of(absent).next(), Some(Word::Sums(_)));
-        !self.rule.windows.iter().all_equal() && (!has_sums() || self.lacks_its_past(absent))
+        !self.rule.windows.iter().all_equal()
+            && (self.last_sums_of(absent).is_none() || self.lacks_its_past(absent))
     }
 
     /// Stretches a site's part of some sums over its holes. One that lacks a whole window is left out of every window.
@@ -429,14 +430,29 @@ impl<'a> Values<'a> {
     }
 
     /// Sums with a hole may have a floor beside them, which fills it.
-    fn words_of(&self, absent: &'a Absent<'a>) -> impl Iterator<Item = Word<'a>> + use<'a> {
+    fn look_up_words(&self, absent: &'a Absent<'a>) -> impl Iterator<Item = Word<'a>> + use<'a> {
         let sums = absent.word.and_then(|it| it.sums.get(self.key));
         let floor = absent.word.and_then(|it| it.floor_of(self.key)).filter(|it| sums.is_none() || *it > 0.0);
         sums.map(Word::Sums).into_iter().chain(floor.map(Word::Floor))
     }
 
+    /// In the order of their sites. Each look misses the cache, and a verdict goes through the sites several times.
     pub fn words(&self) -> &[(&'a Absent<'a>, Word<'a>)] {
-        self.words.get_or_init(|| self.absent().flat_map(|it| repeat(it).zip(self.words_of(it))).collect())
+        self.words
+            .get_or_init(|| self.absent().flat_map(|it| repeat(it).zip(self.look_up_words(it))).collect())
+    }
+
+    /// Those of a site of its run.
+    fn words_of(&self, absent: &'a Absent<'a>) -> impl Iterator<Item = Word<'a>> {
+        if absent.comeback == Comeback::Complete {
+            return Either::Left(self.look_up_words(absent));
+        }
+        let own = &self.words()[self.words().partition_point(|(it, _)| it.site < absent.site)..];
+        Either::Right(own.iter().take_while(|(it, _)| it.site == absent.site).map(|(_, word)| *word))
+    }
+
+    fn last_sums_of(&self, absent: &'a Absent<'a>) -> Option<&'a [i128]> {
+        if let Word::Sums(sums) = self.words_of(absent).next()? { Some(sums) } else { None }
     }
 
     fn is_crowded(&self, site: SiteId) -> bool {
@@ -547,16 +563,16 @@ impl<'a> Values<'a> {
         let left = Vec::from_iter(self.absent().filter(is_new));
         let are_cleared = || {
             let former = self.lacks.former_words.values().filter_map(|word| word.sums.get(self.key));
-            let mut without =
-                self.last.map_or_else(|| add_up(self.sums.len(), former), |(sums, _)| sums.to_vec());
-            let mut with = self.sums.to_vec();
+            let dims = self.sums.len();
+            let all_then = self.last.map_or_else(|| add_up(dims, former), |(sums, _)| sums.to_vec());
+            let (mut theirs, mut in_last_cut) = (Vec::new(), Vec::new());
             for absent in &left {
-                let word = absent.word?.sums.get(self.key)?;
-                with = add_up(word.len(), [&with[..], word]);
-                if self.last.is_some_and(|(_, cut)| cut.covers(absent.site)) {
-                    without = difference(&without, word);
-                }
+                let word = self.last_sums_of(absent)?;
+                theirs.push(word);
+                in_last_cut.extend(self.last.filter(|(_, cut)| cut.covers(absent.site)).map(|_| word));
             }
+            let with = add_up(dims, theirs.into_iter().chain([self.sums]));
+            let without = difference(&all_then, &add_up(dims, in_last_cut));
             (self.last.is_some() || !self.lacks.former_words.is_empty()).then_some(())?;
             // A new leader has no last cut. Its words clear sites that added nothing to the failure well into the incident.
             let is_late = |it: &&Absent<'_>| {
@@ -587,7 +603,7 @@ impl<'a> Values<'a> {
     /// A word is harmless if the value is back with it, and would be if each of the sites had said the same.
     fn without_bystanders(&self, track: &Track, sites: &[&'a Absent<'a>]) -> Vec<SiteId> {
         let is_back_with = |word: &[i128], times: usize| {
-            let mut sums = self.sums.to_vec();
+            let mut sums = Sums::from_slice(self.sums);
             add_scaled(self.rule, &mut sums, word, repeat(times as f64));
             self.level(&sums, track) == Some(Level::Back)
         };
