@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use safezone_rules::{Rule, Window};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Tick;
 
@@ -401,7 +402,7 @@ impl FromIterator<Gap> for Gaps {
 /// The parts that the ticks in `window` lack, added up. Where gaps overlap their parts add, up to the whole.
 fn lack_in<'a>(window: &Range<u64>, gaps: impl Iterator<Item = &'a Gap> + Clone) -> u64 {
     let edges = gaps.clone().map(Gap::ticks).flat_map(|ticks| [ticks.start, ticks.end]);
-    let mut edges = Vec::from_iter(edges.map(|edge| edge.min(window.end).max(window.start)));
+    let mut edges = SmallVec::<[u64; 8]>::from_iter(edges.map(|edge| edge.min(window.end).max(window.start)));
     edges.sort_unstable();
     let lack_at = |tick: u64| {
         let parts = gaps.clone().filter(|gap| gap.ticks().contains(&tick)).map(|gap| u64::from(gap.part.0));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use itertools::{Itertools, izip};
 use safezone_rules::{Rule, Window};
+use smallvec::SmallVec;
 
 use super::comeback::{Comeback, are_long, lacks_a_window};
 use super::last_words::LastWords;
@@ -85,8 +86,10 @@ pub(in crate::monitor) struct Absent<'a> {
     /// A hole of its that keeps the rule from being SAFE if it holds a page.
     pub hole: Option<Reason>,
     /// For each sum, the part of the last word that fills it: for a status and a page, and the same once the word has run out.
-    weights: [[Vec<f64>; 2]; 2],
+    weights: Weights,
 }
+
+type Weights = [[SmallVec<[f64; 4]>; 2]; 2];
 
 impl std::ops::Deref for Absent<'_> {
     type Target = Absence;
@@ -377,10 +380,10 @@ impl Absences {
 }
 
 /// See [`Absent::weights`]. A site that has been unseen `since` is missing, or has these `holes`.
-fn weights(rule: &Rule, tick: Tick, holes: Option<&Gaps>, since: Tick) -> [[Vec<f64>; 2]; 2] {
+fn weights(rule: &Rule, tick: Tick, holes: Option<&Gaps>, since: Tick) -> Weights {
     let each = |weight: &dyn Fn(Window) -> f64| {
         let alike = rule.windows.chunk_by(PartialEq::eq);
-        Vec::from_iter(alike.flat_map(|it| std::iter::repeat_n(weight(it[0]), it.len())))
+        SmallVec::from_iter(alike.flat_map(|it| std::iter::repeat_n(weight(it[0]), it.len())))
     };
     let Some(holes) = holes else {
         let (all, dead) = (each(&|_| 1.0), each(&|window| part_before(window, tick, since)));

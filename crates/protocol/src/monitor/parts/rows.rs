@@ -51,19 +51,45 @@ impl<Number: Copy> Rows<Number> {
     }
 }
 
+/// Rows of one length, in any order.
+pub(in crate::monitor) struct Unsorted<Number = i128> {
+    /// Each with the place of its row.
+    keys: Vec<(KeyId, usize)>,
+    numbers: Vec<Number>,
+}
+
+impl<Number> Default for Unsorted<Number> {
+    fn default() -> Self {
+        Self { keys: Vec::new(), numbers: Vec::new() }
+    }
+}
+
+impl<Number: Copy> Unsorted<Number> {
+    #[inline]
+    pub fn push(&mut self, key: KeyId, row: &[Number]) {
+        self.keys.push((key, self.numbers.len()));
+        row.iter().for_each(|number| self.numbers.push(*number));
+    }
+
+    pub fn sorted(mut self) -> Rows<Number> {
+        // It merges runs that are in order already.
+        self.keys.sort_by_key(|(key, _)| *key);
+        let (dims, mut numbers) =
+            (self.numbers.len() / self.keys.len().max(1), Vec::with_capacity(self.numbers.len()));
+        self.keys
+            .iter()
+            .flat_map(|(_, place)| &self.numbers[*place..][..dims])
+            .for_each(|it| numbers.push(*it));
+        Rows { keys: self.keys.iter().map(|(key, _)| *key).collect(), numbers }
+    }
+}
+
 /// The rows must have one length.
 impl<Number: Copy, Row: AsRef<[Number]>> FromIterator<(KeyId, Row)> for Rows<Number> {
     fn from_iter<All: IntoIterator<Item = (KeyId, Row)>>(all: All) -> Self {
-        let (mut keys, mut numbers) = (Vec::new(), Vec::new());
-        for (nth, (key, row)) in all.into_iter().enumerate() {
-            keys.push((key, nth));
-            numbers.extend_from_slice(row.as_ref());
-        }
-        // It merges runs that are in order already.
-        keys.sort_by_key(|(key, _)| *key);
-        let (dims, mut sorted) = (numbers.len() / keys.len().max(1), Vec::with_capacity(numbers.len()));
-        keys.iter().for_each(|(_, nth)| sorted.extend_from_slice(&numbers[nth * dims..][..dims]));
-        Self { keys: keys.iter().map(|(key, _)| *key).collect(), numbers: sorted }
+        let mut rows = Unsorted::default();
+        all.into_iter().for_each(|(key, row)| rows.push(key, row.as_ref()));
+        rows.sorted()
     }
 }
 

@@ -8,7 +8,7 @@ use safezone_zones::KeyZones;
 
 use super::LedgerProver;
 use crate::message::ledger::{Bucket, KeyId, Statement, Sums, Terms};
-use crate::monitor::parts::rows::Rows;
+use crate::monitor::parts::rows::{Rows, Unsorted};
 use crate::monitor::parts::{LastWord, Origin, SiteSums, may_fire_on_silence};
 use crate::sums::add_up;
 use crate::{Caveat, SiteId, Tick};
@@ -37,11 +37,11 @@ struct KeysOfNote {
 /// The rows of one last word.
 #[derive(Default)]
 struct Draft {
-    sums: Vec<(KeyId, Sums)>,
-    totals: Vec<(KeyId, Vec<i128>)>,
-    floors: Vec<(KeyId, [f64; 1])>,
+    sums: Unsorted,
+    totals: Unsorted,
+    floors: Unsorted<f64>,
     /// By bucket.
-    nameless_debts: Vec<(KeyId, [f64; 1])>,
+    nameless_debts: Unsorted<f64>,
 }
 
 impl LedgerProver {
@@ -175,15 +175,15 @@ impl LedgerProver {
             tick: stated.tick,
             log: stated.log,
             gaps,
-            sums: SiteSums::new(draft.sums.into_iter().collect(), asked, self.dims()),
+            sums: SiteSums::new(draft.sums.sorted(), asked, self.dims()),
             may_lack_keys: !pushes_all && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
             is_of_some_keys: !pushes_all,
             origin: if self.is_mirrored(site) { Origin::Mirror } else { Origin::Heard },
-            totals: draft.totals.into_iter().collect(),
+            totals: draft.totals.sorted(),
             // A mirror's totals may have any site, however long ago that left.
             totals_tick: if self.is_mirrored(site) { Tick(0) } else { self.tick },
-            floors: draft.floors.into_iter().collect(),
-            nameless_debts: Some((self.hashing, draft.nameless_debts.into_iter().collect())),
+            floors: draft.floors.sorted(),
+            nameless_debts: Some((self.hashing, draft.nameless_debts.sorted())),
             ..LastWord::default()
         })
     }
@@ -201,42 +201,41 @@ impl LedgerProver {
             let known = usual.filter(|(usual, _)| std::ptr::eq(*usual, zones));
             (floor as f64 - known.map_or_else(|| share_in(zones), |(_, share)| share)) * zones.unit()
         };
-        for (bucket, statement) in self.book.cells_of(site) {
-            match statement {
+        self.book.cells_of(site).for_each(|(bucket, statement)| {
+            let floor = match statement {
                 Statement::Pushes(rows) => {
-                    draft.sums.extend(rows.iter(dims));
-                    if with_totals {
-                        let keys = self.tally(bucket).keys;
+                    rows.iter(dims).for_each(|(key, sums)| draft.sums.push(key, &sums));
+                    for key in with_totals.then(|| self.tally(bucket).keys).into_iter().flatten() {
                         // A site that leaves again before its first round is in no tally.
                         let own =
-                            |id| rows.get(id, dims).filter(|_| !self.book.counts(site)).unwrap_or_default();
-                        draft
-                            .totals
-                            .extend(keys.iter().map(|it| (it.id, add_up(dims, [&it.sums[..], &own(it.id)]))));
+                            rows.get(key.id, dims).filter(|_| !self.book.counts(site)).unwrap_or_default();
+                        draft.totals.push(key.id, &add_up(dims, [&key.sums[..], &own]));
                     }
+                    None
                 }
                 Statement::Fires { key, floor, .. } => match self.sums_behind(site, key, floor) {
-                    Some(sums) => draft.sums.push((key, sums)),
-                    None if floor <= 0 => {}
+                    Some(sums) => return draft.sums.push(key, &sums),
                     None => {
-                        draft.floors.extend(self.zones_of(key).map(|it| (key, [-(floor as f64) * it.unit()])))
+                        self.zones_of(key).filter(|_| floor > 0).map(|it| (key, -(floor as f64) * it.unit()))
                     }
                 },
                 Statement::Lends { key, floor } | Statement::Owes { key: Some(key), floor } if floor < 0 => {
-                    draft.floors.extend(self.zones_of(key).map(|zones| (key, [margin(floor, zones)])));
+                    self.zones_of(key).map(|zones| (key, margin(floor, zones)))
                 }
                 Statement::Owes { key: None, floor } if floor < 0 => {
-                    draft
-                        .nameless_debts
-                        .extend(self.zones.as_ref().map(|it| (bucket.into(), [margin(floor, it)])));
+                    self.zones
+                        .iter()
+                        .for_each(|it| draft.nameless_debts.push(bucket.into(), &[margin(floor, it)]));
+                    None
                 }
                 Statement::Lends { key, floor } if floor > 0 && has_its_limit(bucket) => {
                     let own = self.zones_of(key).map(|it| margin(floor, it) / it.harmless_record());
-                    draft.floors.extend(own.filter(|own| *own > 0.0).map(|own| (key, [own])));
+                    own.filter(|own| *own > 0.0).map(|own| (key, own))
                 }
-                _ => {}
-            }
-        }
+                _ => None,
+            };
+            floor.into_iter().for_each(|(key, floor)| draft.floors.push(key, &[floor]));
+        });
         draft
     }
 }
