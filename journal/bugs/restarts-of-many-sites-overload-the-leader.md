@@ -1,6 +1,6 @@
 # A restart of hundreds of sites overloads the leader
 
-**Open.** Found by [a run at the target](../every-site-restarts.md) in which all 800 sites restarted, 20 every 8 s, with a million customers under ten rules.
+Found by [a run at the target](../every-site-restarts.md) in which all 800 sites restarted, 20 every 8 s, with a million customers under ten rules.
 
 Up to about the 170th site, no rule was without a status for over 5.2 s. After that, slow rounds took 13 s at the median and up to 43 s. One slow rule had no status for 153 s, the rule with the 3 s deadline for 23 s, and the plain rule for 4.8 s.
 The leader's longest step grew steadily from 0.1 to 3 s, and its memory from 11 to 18 GiB. It was still behind 100 s after the last site.
@@ -17,6 +17,8 @@ A key that is pending, newly across or recovering is judged with the words of al
 
 So the words do grow with the sites, but the tallies are there from the start. One of their callers is `last_words_of`, which tallies every key of note again for each site that leaves.
 
-**A likely fix**, which was not tried: index the words by key once for each slice, ask for the rows only of sites that have a word of the key, and charge for holes. Tally each key once for all the sites that leave together.
+**The cause, by measuring.** The outside review of a8ed07c0 repeated it on one machine, with call stacks. Besides those two costs, each rule copied every site's gaps in each step, and each restarted site's briefing tallied every pushed key.
 
-**Until then**, at that size, restart no more than about 150 sites within the longest window. That figure is from where the overload began, and a slower restart of all 800 was not run.
+**The fix.** [A last word costs only its site's own statements, and most keys are judged with no look at any site](../holes-and-last-words.md). Slices are charged for the sites that their keys need.
+
+**Tests.** `a_key_that_is_far_from_its_limit_needs_no_look_at_any_of_400_sites_with_holes` and `a_site_that_leaves_again_with_a_hole_takes_no_room_for_the_keys_that_it_lacks`.
