@@ -189,7 +189,6 @@ fn a_site_that_leaves_costs_nothing_for_the_calm_keys_that_it_never_had() {
 
 /// See journal/bugs/held-incidents-of-many-sites-stall-the-leader.md.
 #[test]
-#[should_panic(expected = "each key costs by the fleet")]
 fn a_key_costs_nothing_for_the_absent_sites_that_never_had_it() {
     let [few, many] = [1, 680].map(|absent| {
         let mut stage = Stage::keyed(1, crate::floods::ERRORS);

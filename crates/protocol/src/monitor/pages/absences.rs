@@ -152,6 +152,10 @@ pub(in crate::monitor) struct Lacks<'a> {
     pub sites: Vec<Absent<'a>>,
     /// The same for those whose comeback is complete. They are apart, since most keys need no look at them.
     pub returned: Vec<Absent<'a>>,
+    /// By site: its place among the `sites`, and whether it is at hand. A key may ask that of hundreds in each round.
+    by_site: Vec<(Option<usize>, bool)>,
+    /// When the last of its `sites` left.
+    pub(super) last_left: Tick,
     /// The places of those of its `sites` that a status allows for.
     pub(super) for_status: Vec<usize>,
     /// Those of the keys whose filled values may be needed.
@@ -180,7 +184,7 @@ type PartOf<'a> = dyn Fn(SiteId, KeyId) -> Option<Sums> + Sync + 'a;
 
 impl<'a> Lacks<'a> {
     pub fn get(&self, site: SiteId) -> Option<&Absent<'a>> {
-        self.sites.binary_search_by_key(&site, |it| it.site).ok().map(|nth| &self.sites[nth])
+        Some(&self.sites[self.by_site.get(site.index())?.0?])
     }
 
     /// Its `sites`, and those that have returned.
@@ -189,7 +193,7 @@ impl<'a> Lacks<'a> {
     }
 
     pub fn is_at_hand(&self, site: SiteId) -> bool {
-        self.at_hand.binary_search(&site).is_ok()
+        self.by_site.get(site.index()).is_some_and(|(_, is_at_hand)| *is_at_hand)
     }
 
     pub fn part(&self, site: SiteId, key: KeyId) -> Option<Sums> {
@@ -225,9 +229,9 @@ impl Absences {
         self.by_site.values_mut().for_each(|absence| absence.is_of_another_rule |= !opens_alike);
     }
 
-    /// About how many sites are missing, or have a last word.
-    pub fn with_words(&self) -> usize {
-        self.words.iter().count().max(self.by_site.values().filter(|it| it.lack == Lack::All).count())
+    /// How many sites are missing.
+    pub fn missing(&self) -> usize {
+        self.by_site.values().filter(|it| it.lack == Lack::All).count()
     }
 
     /// Numbers an absence that is new to this monitor.
@@ -353,7 +357,13 @@ impl Absences {
             let is_recent = tick < self.by_site.get(site)?.since + memory_ticks(rule);
             Some(self.words.of(*site).filter(|_| is_recent && rule.key_limits.forget_after_ticks > 0)?.0)
         };
+        let last = sites.last().map(|it| it.site).max(at_hand.last().copied());
+        let mut by_site = vec![(None, false); last.map_or(0, |it| it.index() + 1)];
+        sites.iter().enumerate().for_each(|(nth, it)| by_site[it.site.index()].0 = Some(nth));
+        at_hand.iter().for_each(|site| by_site[site.index()].1 = true);
         Lacks {
+            by_site,
+            last_left: sites.iter().map(|it| it.left).max().unwrap_or_default(),
             alone: Alone::new(),
             count_over: &|_, _| None,
             tick,

@@ -501,7 +501,9 @@ impl<'a> Values<'a> {
 
     /// The tick of the finding, or that at which the last of its unseen sites was missed if that is later.
     pub fn without_them_since(&self) -> Tick {
-        self.absent().filter(|it| it.is_missing).map(|it| it.left).fold(self.tick(), Tick::max)
+        let missing =
+            self.absent().take_while(|_| self.lacks.last_left > self.tick()).filter(|it| it.is_missing);
+        missing.map(|it| it.left).fold(self.tick(), Tick::max)
     }
 
     fn has_left_during(&self, absent: &Absent<'_>, track: &Track) -> bool {
@@ -514,11 +516,13 @@ impl<'a> Values<'a> {
     pub fn new_explainers(&self, is_retaken: bool) -> impl Iterator<Item = (SiteId, Tick)> {
         // A count that is too high without a site was so with it too.
         let may_be_theirs = LazyCell::new(|| !self.rule.only_counts() || self.may_come_nearer(|_| true));
+        let is_low = fires_on_silence(self.rule);
+        let has_any = is_retaken || self.lacks.serial > self.met || is_low;
         let may_explain = move |it: &&'a Absent<'a>| {
             let is_first = is_retaken || it.serial > self.met;
             let may_have_had_it = it.word.is_none_or(|word| word.may_lack_keys || it.is_of_another_rule);
             // A proof that had a site's records says nothing of the others without them.
-            let is_draining = !it.is_missing && fires_on_silence(self.rule);
+            let is_draining = !it.is_missing && is_low;
             (is_first || is_draining)
                 && it.comeback == Comeback::NotYet
                 && (may_have_had_it || self.words_of(it).next().is_some())
@@ -527,7 +531,8 @@ impl<'a> Values<'a> {
         let (crowded, since) = self.crowded;
         let full =
             crowded.sites.iter().filter(move |_| crowded.has_records && (is_retaken || since == self.tick()));
-        let absent = self.absent().filter(may_explain).map(|it| (it.site, it.since));
+        let absent =
+            self.absent().take_while(move |_| has_any).filter(may_explain).map(|it| (it.site, it.since));
         absent.chain(full.map(move |site| (*site, since)))
     }
 

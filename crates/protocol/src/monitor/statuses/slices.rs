@@ -34,7 +34,9 @@ pub(super) enum Filling {
     None,
     /// It has been across, and waits.
     Range,
-    /// It has just crossed, or its alert has yet to end. The sites get their verdicts.
+    /// It has just crossed. The sites that have left since it was last settled may explain that.
+    Explainers,
+    /// It is back, and its alert has yet to end.
     EachSite,
 }
 
@@ -45,6 +47,7 @@ impl Filling {
             true if keys.may_fire_on_floors(slot) => Self::None,
             false if keys.is_calm(slot) => Self::None,
             true if keys.waits_seen(slot).next().is_some() => Self::Range,
+            true if keys.is_calm(slot) => Self::Explainers,
             _ => Self::EachSite,
         }
     }
@@ -241,17 +244,21 @@ impl<P: Prover + ?Sized> Monitor<P> {
         is_done
     }
 
-    /// In looks, while so many sites are missing or have last `words`.
-    fn cost_of(&self, slot: Slot, finding: &Finding, words: usize) -> usize {
+    /// In looks, while so many sites are `missing`, and so many have last `words`.
+    fn cost_of(&self, slot: Slot, finding: &Finding, (missing, words): (usize, usize)) -> usize {
         let (Finding::Exact(sums, _) | Finding::Absent(sums) | Finding::SafeAgain(sums)) = finding else {
             return 1;
         };
         let holders = self.keys.holders(slot);
+        let sites = missing.max(words) + holders;
         KEY_COST
-            + match (words + holders >= SITES_PER_LOOK).then(|| Filling::of(&self.keys, slot, sums)) {
+            + match (sites >= SITES_PER_LOOK).then(|| Filling::of(&self.keys, slot, sums)) {
                 None | Some(Filling::None) => 0,
                 Some(Filling::Range) if holders == 0 => words / WORDS_PER_LOOK,
-                Some(_) => (words + holders) / SITES_PER_LOOK,
+                Some(Filling::Explainers) if self.keys.met_by(slot) >= self.absences.serial => {
+                    words / WORDS_PER_LOOK
+                }
+                Some(_) => sites / SITES_PER_LOOK,
             }
     }
 
@@ -261,11 +268,11 @@ impl<P: Prover + ?Sized> Monitor<P> {
             return self.seed(saved, seeds, &mut changes.cost, end);
         }
         if let Some((round, basis, findings)) = &mut work.round {
-            let words = self.absences.with_words();
+            let absent = (self.absences.missing(), self.absences.words.iter().count());
             while changes.cost < end
                 && let Some((slot, finding)) = findings.next()
             {
-                changes.cost += self.cost_of(slot, &finding, words);
+                changes.cost += self.cost_of(slot, &finding, absent);
                 round.findings.push((slot, finding));
             }
             self.judge(round, basis, scope);

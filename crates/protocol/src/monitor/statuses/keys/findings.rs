@@ -116,6 +116,11 @@ impl Keys {
             .then_some(false)
     }
 
+    /// The last absence that a key had been settled without, before the latest round.
+    pub(in crate::monitor) fn met_by(&self, slot: Slot) -> u64 {
+        self.open.get(&slot).map_or(self.met.0, |open| open.met)
+    }
+
     fn due<'a>(
         &self,
         slot: Slot,
@@ -124,8 +129,7 @@ impl Keys {
         lacks: &Lacks<'_>,
         is_unasked: bool,
     ) -> Due<'a> {
-        let open = self.open.get(&slot);
-        let met = open.map_or(self.met.0, |open| open.met);
+        let (open, met) = (self.open.get(&slot), self.met_by(slot));
         // The last cut of a rule with no keys is judged again as a site leaves, but may be far older than that.
         let lasts = if is_unasked || self.rule.is_keyed() { lacks.serial } else { met };
         Due {
