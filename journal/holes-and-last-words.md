@@ -31,6 +31,7 @@ The builds were too dear to time each change in a run of its own. So these are t
 | Keys are judged by a range | pending keys × holes, in each round | 400 looks at sites for each such key, or more, became none |
 | A scope shares each site's list of gaps, and lists apart those that forbid SAFE | rules × holes every 30 ms, and again in each step | 4.3 of a restart's 90 s at 280 sites were the copying |
 | A key's verdicts look up each word once | four searches for each site and key | The searches were 0.7 of the 1.25 s that verdicts took in the pause |
+| A key that crosses passes over no site that it has been settled without | every absent site, for each key of a storm | Beside 680 absent sites, such a key was charged 178 looks, and now 8 |
 | Returned sites are taken out of the others' totals together | kept words × dropped words × keys, under a total that fires on silence | Not measured: the benchmark has no such rule |
 
 ## Ranges
@@ -55,4 +56,4 @@ None of those was built.
 
 - **A key that crosses or recovers just after sites have left** gives each of them a verdict, and a page that they hold lists them. That is once for each change, and slices are charged for it.
 - **The words are gone through once for each slice that has pending keys**, at about 10 ns for each row. A word lasts while its site is away and for a lease after, or for as long as its hole is over a tenth of a window.
-- **A key within the holes' share of its limit**, or one of which some site has a negative sum.
+- **A key within the holes' share of its limit**, and any pending key of a rule whose sums are not all counts.

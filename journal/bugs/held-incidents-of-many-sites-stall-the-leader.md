@@ -18,7 +18,9 @@ Each row is one run with all 800 sites on six cores.
 **Under the nine rules** one key's finding takes 0.2 ms beside 680 absent sites, and 0.001 ms beside one. That was the machine alone, in the development build, with 6,000 keys and 300 of them in each site's word.
 The plan had been to list each key's last words once for a round. A profile puts the search for those at under a tenth of the time, so that was not built. Three fifths go to looking up the sites in the key's own two lists, since rule 6 makes all 680 take the failure together.
 
+**Since then** a key that crosses or waits needs [no look at the sites that were away already](../holes-and-last-words.md), and a site in a key's lists is found by its id, with no search. A key that recovers as 680 sites leave still lists them all.
+
 **What is left to try.** Keeping one list for all keys that the same sites left, or counting as takers only the sites that had the key. The second changes rule 6. The run with 800 processes has not been repeated.
 
 **Test.** `a_storms_round_that_lacks_most_sites_is_not_judged_to_its_end_once_they_are_back`.
-`a_key_costs_nothing_for_the_absent_sites_that_never_had_it` counts the work that a step is charged, and is expected to fail.
+`a_key_costs_nothing_for_the_absent_sites_that_never_had_it` counts the work that a step is charged.
