@@ -75,8 +75,12 @@ impl Overlaps {
 
     /// Tells each version that is on trial for which groups the incoming one is across, on the records that it has.
     pub fn confirm(&mut self, now: Now, running: &mut [RunningRule], scopes: &[Scope]) {
-        if std::mem::replace(&mut self.confirmed, now.tick()) == now.tick() {
+        if self.confirmed == now.tick() {
             return;
+        }
+        // A rule that is lent may be at hand only for one step between two errands.
+        if running.iter().all(|it| !it.rule.is_on_trial || !it.monitored.is_empty()) {
+            self.confirmed = now.tick();
         }
         let is_across = |state: AlertState| {
             state.incident.is_some() || state.opening.is_some() || state.verdicts.unconfirmed_since.is_some()

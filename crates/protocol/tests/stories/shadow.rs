@@ -153,6 +153,24 @@ fn a_shadow_that_reads_a_new_field_as_it_goes_live_pages_only_for_what_the_new_v
     }
 }
 
+#[test]
+fn it_does_so_although_its_rule_is_nearly_always_lent_to_an_errand() {
+    for start_ms in [0, 30, 60] {
+        let mut stage = Stage::keyed(1, &format!("{ERRORS}for = '10s'\nshadow = true"));
+        stage.lend_slow_rules();
+        stage.set(0, "acme", [1_000, 1_000]);
+        stage.run_to(30.0);
+        stage.left_out = vec!["acme"];
+        let fields = KEYED_CONFIG.replace("fields = {", "fields = { kind.type = 'string',");
+        stage.apply_rules(&format!("{fields}{ERRORS}for = '10s'\nwhere = 'kind != \"bot\"'"));
+        stage.run(10_000 + start_ms);
+        assert_eq!(paged(&stage), [""; 0].into());
+        (stage.errand_ms, stage.left_out) = (200, Vec::new());
+        stage.run(23_000);
+        assert_eq!((paged(&stage), stage.rules().switches().count()), (["acme"].into(), 1), "{start_ms}");
+    }
+}
+
 fn paged(stage: &Stage) -> BTreeSet<&str> {
     let pages = stage.changes.iter().filter(|it| it.incident.is_some_and(|it| !it.is_shadow));
     pages.map(|it| &*it.group.0[0].1).collect()
