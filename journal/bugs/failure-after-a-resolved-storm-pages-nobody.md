@@ -10,8 +10,8 @@
 
 **The first fix caused a bug,** which a tester of the fixes found. Twelve customers that failed for 3 s in every 10 made 30 incidents in PagerDuty in a minute, since the first four of each turn were lone again. Now a page within a minute of a storm that has ended begins the next at once.
 
-That still made one incident at each turn, 10 in the minute where 0.3.0 made 5. Alertmanager's later looks drift and cannot be guessed, but its second comes no sooner than a minute after the storm's first page. So a storm that has ended takes new pages until it is 50 s old, which leaves 10 s to deliver them.
+**Cost.** Such customers still make one incident at each turn, where 0.3.0 made one in all. Keeping the label until Alertmanager's next look would avoid that, but rests on guessing when that is, and a wrong guess loses the page.
 
-**Cost.** Customers that go on failing on and off make about one storm a minute, where 0.3.0 made one in all. If Alertmanager restarts within a storm's first 50 s and is then sent its last resolution, a page that joins it waits for the next look, up to a minute.
+**That was tried, and undone.** Alertmanager's second look seemed sure to come a minute after a storm's first page, so "Let a storm go on through a lull while on-call's page cannot have resolved" kept the label for 50 s. The flapping customers then made 5 incidents, and not 10. But a tester showed that Alertmanager looks at once when it reloads or restarts. A reload in the lull resolved the storm, and twelve customers then failed for 40 s with no page. The leader would have to learn of a reload before it labels the next page, and it polls only once a second.
 
-**Test.** `a_storm_takes_in_new_incidents_while_on_call_has_a_page_open_for_it`, which also has the opposite case: one open incident keeps the storm going.
+**Test.** `a_storm_takes_in_new_incidents_until_its_last_has_ended`, which also has the opposite case: one open incident keeps the storm going.

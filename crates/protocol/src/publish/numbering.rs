@@ -36,7 +36,12 @@ impl Numbering {
                     let pages = rule.zip(found).filter(|_| incident.is_live() && !incident.is_shadow);
                     let storm = pages.and_then(|(rule, found)| {
                         storms.forget_ended(|other| other != group && known.contains_key(&other));
-                        storms.take(group, change.at_unix_ms, (rule, found, fleet))
+                        let paged_ms = if incident.awaits_storm {
+                            found.cut.tick.end_ms()
+                        } else {
+                            incident.started_at_unix_ms
+                        };
+                        storms.take(group, paged_ms, (rule, found, fleet))
                     });
                     // One that leaves the shadow keeps the id and the value that it opened with.
                     let opened = earlier.or(Some(incident).filter(|it| it.is_numbered()));

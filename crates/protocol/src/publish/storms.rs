@@ -11,10 +11,6 @@ use crate::{Decision, Mover, SiteId, Storm};
 /// Incidents that open further apart than this have nothing to do with each other.
 const APART_MS: u64 = 60_000;
 
-/// The example routes tell on-call of a storm at once, and next a minute later. So its page is open for this long whatever
-/// has ended, with 10 s left for a new page to get there.
-const SURELY_OPEN_MS: u64 = 50_000;
-
 /// One rule's incidents of the last minute, in this term.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Storms {
@@ -27,8 +23,7 @@ pub(super) struct Storms {
 #[derive(Clone, Debug)]
 struct Raging {
     storm: Storm,
-    /// When its first incident paged and when its last did, and how many are open.
-    first_ms: u64,
+    /// When its last incident opened, and how many are open.
     last_ms: u64,
     open: usize,
     /// How many it has had, with any lone ones that led up to it.
@@ -49,8 +44,8 @@ impl Storms {
         self.lone.retain(|it| is_open(it.group));
     }
 
-    /// One of this storm's incidents has ended. With none left, a storm that had enough is remembered. Customers who fail on
-    /// and off go on with it while on-call's page cannot have resolved, and after that begin the next at once.
+    /// One of this storm's incidents has ended. The storm ends with the last, since on-call's page may resolve then.
+    /// One that had enough is remembered, so that customers who fail on and off begin the next at once.
     pub fn note_end(&mut self, storm: Storm) {
         self.storms.retain_mut(|it| {
             it.open -= usize::from(it.storm == storm);
@@ -69,9 +64,9 @@ impl Storms {
         self.lone.retain(|it| at_ms <= it.at_ms + APART_MS);
         let may_come_from = |site: &SiteId| may_come_from(*site, (rule, found, fleet));
         if let Some(raging) = self.storms.iter_mut().find(|it| it.storm.site.iter().all(may_come_from)) {
-            if raging.open == 0 && at_ms >= raging.first_ms + SURELY_OPEN_MS {
+            if raging.open == 0 {
                 raging.storm.since_unix_s = unix_s(at_ms).max(raging.storm.since_unix_s.saturating_add(1));
-                (raging.first_ms, raging.count) = (at_ms, 0);
+                raging.count = 0;
             }
             (raging.last_ms, raging.open, raging.count) =
                 (at_ms.max(raging.last_ms), raging.open + 1, raging.count + 1);
@@ -89,8 +84,7 @@ impl Storms {
         let blamed = Vec::from_iter(suspects.into_iter().filter(|it| is_blamed(*it, &lone, rule, sites)));
         let site = blamed.first().copied().filter(|site| blamed.len() == 1 && may_come_from(site));
         let storm = Storm { since_unix_s: unix_s(at_ms), site };
-        let count = Storm::INCIDENTS_MIN;
-        self.storms.push(Raging { storm, first_ms: at_ms, last_ms: at_ms, open: 1, count });
+        self.storms.push(Raging { storm, last_ms: at_ms, open: 1, count: Storm::INCIDENTS_MIN });
         Some(storm)
     }
 }

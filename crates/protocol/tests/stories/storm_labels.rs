@@ -13,7 +13,7 @@ fn turn(stage: &mut Stage, customers: std::ops::Range<usize>, sums: [i128; 2]) -
 }
 
 #[test]
-fn a_storm_takes_in_new_incidents_while_on_call_has_a_page_open_for_it() {
+fn a_storm_takes_in_new_incidents_until_its_last_has_ended() {
     let mut stage = settled(1, ERRORS);
     assert_eq!(turn(&mut stage, 0..4, FAILING), [None; 4]);
     let storm = turn(&mut stage, 4..8, FAILING).into_iter().flatten().next();
@@ -22,14 +22,9 @@ fn a_storm_takes_in_new_incidents_while_on_call_has_a_page_open_for_it() {
     assert_eq!(turn(&mut stage, 0..1, FAILING), [storm; 2]);
     assert_eq!(turn(&mut stage, 0..8, HEALTHY), []);
 
-    // On-call's page for it cannot resolve within a minute of its start, so customers who fail again by then make no other.
-    assert_eq!(turn(&mut stage, 0..8, FAILING), [storm; 8]);
-    assert_eq!(turn(&mut stage, 0..8, HEALTHY), []);
-
-    // After that the next pages at once, and is one incident however many follow. A lone customer cannot keep that going.
+    // The next pages at once, and is one incident however many follow. A lone customer cannot keep that going.
     let mut last = storm;
-    for (customers, lull_ms) in [(8, 28_000), (1, 44_000)] {
-        stage.run(lull_ms);
+    for customers in [8, 1] {
         let next = turn(&mut stage, 0..customers, FAILING);
         assert!(next[0].is_some() && next[0] != last && next == vec![next[0]; customers], "{next:?}");
         last = next[0];
