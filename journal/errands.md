@@ -41,6 +41,14 @@ One run each at half size: 200 sites, 40,000 customers, the leader on one core, 
 A calm slow rule now has an errand every 30 ms, where it had a step every 10.
 On a core that they share with the loop, errands have a niceness of 5, which gives them a quarter of it when both are busy.
 
+## What it cost, and what is left
+
+- A slow rule shows a doubt up to two slices later, and a question to the leader waits for the end of one.
+- While rules are lent, a loop over the leader's monitors leaves them out. That caused one bug at once: alerts on trial were confirmed only in the first step of a tick, in which their rule may always be away.
+- A leader whose step never ends is replaced after 5 s. One whose errand never ends goes on leading, with no status for slow rules.
+- The loop still takes down the last sums and makes the mirrors' snapshots for all rules. In a calm fleet of 100 sites, last sums were 4% of its samples, mirrors 3%, lending 3% and taking back 3%. No other part of a step's fixed cost stood out.
+- A finding still waits for the one commit in flight. In these runs a change added 11 µs to a commit, so a full one of 20,000 would add about 0.2 s. A small commit for each finding was not built: the marks may go ahead only if the next commit is sure to have room for all.
+
 ## One round trip for a commit
 
 In those runs a commit took 76 ms if the leading coordinator stood beside etcd's leader, and 150 ms otherwise, with members 70 ms apart. No request can do better from elsewhere: it must reach etcd's leader, which must hear from another member, and the answer must come back.

@@ -8,4 +8,6 @@
 
 **The fix.** Cuts count toward the room, so a commit is about one record, and any other rule's change goes into the next. A rule's waiting changes are put in the order of their cuts, so each cut is stored about once.
 
+The review's case was run with 420 sites on two busy cores, once each. The plain rule's crossing took 3.6 s before, all of it with no status, and 0.6 s after, with 0.3 s between answers. With its 650 sites the fleet did not start on those cores.
+
 **Test.** `keys_with_many_old_cuts_hold_up_no_other_rule_and_each_cut_is_stored_about_once`.
