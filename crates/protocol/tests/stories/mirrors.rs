@@ -3,7 +3,7 @@
 use safezone_protocol::Bounds;
 
 use crate::floods::{ERRORS, acme_fires_in_time, junk};
-use crate::stage::Stage;
+use crate::stage::{KEYED_CONFIG, Stage};
 use crate::tell::changes;
 
 const DEBTS: usize = 5_000;
@@ -79,6 +79,29 @@ fn a_standby_that_is_far_behind_gets_a_snapshot_and_until_then_costs_only_bytes(
         assert!(expected.contains(&bytes), "{bytes} bytes");
         assert!(acme_fires_in_time(&mut stage, 1));
     }
+}
+
+/// Slow rules are added, and the leader reads one small report in each step. Six seconds after their tick it is still at it.
+#[test]
+fn a_leader_that_is_behind_still_sends_snapshots() {
+    let mut stage = Stage::keyed(3, ERRORS);
+    stage.set_bounds(Bounds { changes_per_step: 1, report_bytes: 300, ..Bounds::default() });
+    stage.loses_mirroring = true;
+    (0..3 * DEBTS).for_each(|nth| stage.set(nth % 3, &junk(nth, 0), [1, 1]));
+    stage.run(30_000);
+    change_debts(&mut stage, 70);
+    stage.run_to(145.0);
+    let decoded = stage.coordinator(0).0.work().statements;
+    let slow = |nth| format!("[[rule]]\nname = 'slow-{nth}'\nby = ['customer']\nfor = '1m'\n{ERRORS}");
+    stage.apply_rules(&format!("{KEYED_CONFIG}{ERRORS}{}", String::from_iter((0..16).map(slow))));
+    stage.run_to(153.2);
+    stage.loses_mirroring = false;
+    stage.run(1_500);
+    let (leader, now) = stage.coordinator(0);
+    assert!(leader.progress(now).iter().any(|it| it.undecoded_bytes > 5_000), "the leader has caught up");
+    let mirrored = stage.coordinator(1).0.mirrored_statements();
+    let of_slow_rules = leader.work().statements - decoded;
+    assert!(mirrored > of_slow_rules + 2 * DEBTS, "the standby has {mirrored} statements");
 }
 
 #[test]
