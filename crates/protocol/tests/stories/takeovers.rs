@@ -305,6 +305,18 @@ fn a_doubt_is_not_inherited_past_the_deadline_of_a_crossing_at_the_sites_at_hand
     assert_eq!(inherited_ms(&answers(&mut stage, 1_000)), 0);
 }
 
+#[test]
+fn a_first_round_takes_its_steps_while_it_waits_for_a_site_that_has_left_with_the_leader() {
+    let mut stage = with_firing_keys("unseen_for = '0s'", 0, false);
+    stage.set(0, "acme", [2_000, 1_000]);
+    stage.run_to(ROUND + 10.52);
+    kill_the_leader(&mut stage);
+    stage.bulk_delay_ms = 0;
+    cut_off_until_missed(&mut stage, 2);
+    let said = stage.run(20);
+    assert!(stage.has_paged(), "the round has steps to take yet: {said}");
+}
+
 /// Every site pushes 150 keys whose sums change in each beat, which takes less than a packet.
 fn run_with_small_updates(stage: &mut Stage, beats: i128) {
     for beat in 0..beats {

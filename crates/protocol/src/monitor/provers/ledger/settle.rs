@@ -39,13 +39,7 @@ impl LedgerProver {
             return None;
         }
         if !self.has_updates_of(self.tick) {
-            if self.may_step_ahead(now, attempt) && self.judge_changes() && !self.open.is_empty() {
-                let lacks = self.with_open_buckets(Obstacles::default());
-                let lacks = Obstacles { newcomers: Vec::new(), ..lacks };
-                if self.cheap_step_end_ms(now, attempt, &lacks).is_some() && !self.has_lapsed(now) {
-                    self.phase = Phase::Directing(attempt, lacks);
-                }
-            }
+            self.step_ahead(now, attempt);
             return None;
         }
         // Sites keep a tick's sums only in memory, so one slow site must not delay asking the others for long.
@@ -123,6 +117,20 @@ impl LedgerProver {
             self.name_local_keys();
         }
         Some(Round { leans_on_lost_sites, ..round })
+    }
+
+    /// Directs the other sites while the last few updates are awaited, if that is likely to spare time.
+    fn step_ahead(&mut self, now: Now, attempt: Attempt) {
+        let expects_none = self.expects_no_more_updates(now, attempt) && self.count_over_panel();
+        if !((expects_none || self.may_step_ahead(now, attempt)) && self.judge_changes())
+            || self.open.is_empty()
+        {
+            return;
+        }
+        let lacks = Obstacles { newcomers: Vec::new(), ..self.with_open_buckets(Obstacles::default()) };
+        if (expects_none || self.cheap_step_end_ms(now, attempt, &lacks).is_some()) && !self.has_lapsed(now) {
+            self.phase = Phase::Directing(Attempt { is_judged: expects_none, ..attempt }, lacks);
+        }
     }
 
     fn attendance(&self, scope: &Scope) -> Attendance {

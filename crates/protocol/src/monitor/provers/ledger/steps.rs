@@ -123,6 +123,18 @@ impl LedgerProver {
             && self.panel.sites().iter().all(|site| self.feeds.get(site).is_some_and(|it| it.is_present))
     }
 
+    /// Whether a first round waits only for a few sites that have left two questions unanswered. They have probably gone with
+    /// the last leader. Its steps are then taken without them, so that it can close as soon as they are called missing.
+    pub(super) fn expects_no_more_updates(&self, now: Now, attempt: Attempt) -> bool {
+        let is_mute = |(site, since_ms): (SiteId, u64)| {
+            self.feeds[&site].stream().received() == 0 && now.steady_ms >= since_ms + 2 * PATIENCE_MS
+        };
+        (self.rounds == 0 && self.is_handed_over && attempt.steps <= self.cheap_steps())
+            && self.owing().nth(self.feeds.len().div_ceil(STRAGGLERS)).is_none()
+            && self.owing().all(is_mute)
+            && !self.inbox.has_any()
+    }
+
     /// The buckets that are open, and how many steps the round has taken, if sites are about to be directed and the
     /// policy may advise on that.
     pub fn turn(&self) -> Option<(&[Bucket], u32)> {
