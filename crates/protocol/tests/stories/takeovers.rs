@@ -297,12 +297,16 @@ fn a_plain_rule_that_lacks_a_site_is_served_while_the_first_cut_waits_for_anothe
 
 #[test]
 fn a_doubt_is_not_inherited_past_the_deadline_of_a_crossing_at_the_sites_at_hand() {
-    let mut stage = lacking_a_site(slow_to_take_over(SLOW));
+    let mut stage = lacking_a_site(slow_to_take_over(""));
+    // The round at each beat is then final, and the last is 30 s after `ROUND`.
+    run_with_small_updates(&mut stage, 2);
     kill_the_leader(&mut stage);
     stall_the_first_round(&mut stage);
     stage.cut_off.extend([(1, 1), (1, 2)]);
-    stage.run_to(ROUND + 27.0 + 20.1);
-    assert_eq!(inherited_ms(&answers(&mut stage, 1_000)), 0);
+    stage.run_to(ROUND + 30.0 + 2.8);
+    assert_eq!(answer(&stage, "acme"), Some((State::Uncertain, true)));
+    stage.run(300);
+    assert_eq!(answer(&stage, "acme"), None);
 }
 
 #[test]
