@@ -19,6 +19,11 @@ All sites that have said goodbye go together, so a wave costs a round one more a
 
 The site waits for the acknowledgement, for 350 ms at most. A socket that is closed with an order on its way is reset, and a goodbye that still had to be sent again is then lost.
 
+## What it gains
+
+In `a_round_does_not_wait_for_a_site_that_has_said_goodbye`, the round is over within 0.2 s of its tick, against 1.4 s. In the outside review's benchmark of the leader, with 200 sites restarted 13 at a time, the quick rule had no status for 0.5 s, against 1.1 s.
+Those are single runs on busy cores, and no crossing was late in either. With every kill of a site turned into a clean stop, 200 fresh seeds of the simulator broke no promise. The simulator does not draw clean stops by itself.
+
 ## What it costs
 
 A stop takes one round trip longer. A restart that is over within 1.4 s, under a rule that needs the site at every beat, used to pass unseen. It is now UNCERTAIN for a moment if a beat falls before the new process has linked.
