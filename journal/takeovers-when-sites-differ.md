@@ -53,5 +53,5 @@ In `a_leader_that_is_behind_still_sends_snapshots` the standby has a rule's 15,0
 
 - **A crossing from the last second before the leader's death is late if a site falls silent with it.** The finding over the sites at hand needs that site to be missing. That takes 0.4 s to stand and 1.4 s of waiting, and a commit follows, so the crossing shows 2.0 s after the death at the earliest.
   A shorter wait would call healthy sites missing under loss: the last healthy site took 0.95 s in the run above.
-- **SAFE is not kept for a site that has not been heard.** A whole fleet that loses a site with its leader has no status until its first round. To say UNCERTAIN as the site is called missing would need a stored cut for every key that fires, which a key that is recovering lacks. It was not built.
+- **SAFE is not kept for a site that has not been heard.** A whole fleet that loses a site with its leader has no status until its first round: 1.8 s for the quick rule and 2.6 s for the slow ones at 16 sites, before that round took its steps ahead. To say UNCERTAIN as the site is called missing would need a stored cut for every key that fires, which a key that is recovering lacks. It was not built.
 - **With no mirror, the leader's processor is the limit.** At 200 sites with 40% of its time taken, the plain, quick and slow rules had no status for 4.2, 7.4 and 18.3 s. Its steps took 0.1 to 0.3 s throughout, and the slow rules came back one by one from 10.5 s on.
