@@ -13,6 +13,10 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 
 ## Open
 
+- [A pair kept `lost_input` after the lost batches had come back](loss-outlasts-its-batches-return.md)
+- [A failing customer was SAFE for a moment beside its open page](safe-beside-an-open-page.md)
+- [Beside a log, series were left out with no doubt](series-are-left-out-with-no-doubt.md)
+- [A site that started on a snapshot of its whole disk was trusted](snapshot-of-a-whole-disk-is-trusted.md)
 - [`scrape` ignored timestamps, and paged for steady traffic](scrape-ignores-timestamps.md)
 - [A site that is added blinds low totals](added-site-blinds-low-totals.md)
 - [Adding a `--metric` makes a site's rules UNCERTAIN for good](adding-a-metric-to-scrape-blinds-the-site-for-good.md)
@@ -73,12 +77,10 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 - [A short incident was lost while the service behind Alertmanager failed](lone-alertmanager-loses-a-page-while-its-pager-fails.md)
 - [A site that loses its checkpoint resolves a true page](lost-checkpoint-resolves-a-true-page.md)
 - [A site that had missed an edit of a `path` dropped all its sums of that field](missed-path-edit-drops-the-window.md)
-- [A rule that is restored just after a pair's handover pages two minutes late](new-rule-pages-late-after-a-handover.md)
 - [After both members lost power, a pair could answer 503 until a coordinator led](pair-waits-for-a-leader-after-a-power-cut.md)
 - [A pair with two bad disks lost batches that one of them had](pair-with-two-bad-disks.md)
 - [A site that pauses as the leader dies hides another site's failure](paused-site-hides-a-crossing-at-a-takeover.md)
 - [A shadow rule that is mended and made live in one edit pages for what the edit leaves out](shadow-pages-for-what-the-edit-leaves-out.md)
-- [`tail` doubles a log that is appended to its archive](tail-doubles-a-log-that-is-appended-to-its-archive.md)
 - [A nameless shipper's batch of timeouts looked like a backlog, and Docker's keys had one order](timeouts-of-a-nameless-shipper-are-late.md)
 - [The wrong pages that are left](wrong-pages-that-are-left.md)
 
@@ -91,6 +93,14 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 
 ## Fixed
 
+- [A rule that was restored just after a pair's handover paged two minutes late](new-rule-pages-late-after-a-handover.md)
+- [`tail` doubled a log that is appended to its archive](tail-doubles-a-log-that-is-appended-to-its-archive.md)
+- [A slow rule calls sites missing although it has time to spare](a-slow-rule-calls-sites-missing-with-time-to-spare.md)
+- [A site that had only answered queries passed for one with no records](answer-passes-for-a-last-word.md)
+- [A customer with no limit answered SAFE](customer-with-no-limit-is-safe.md)
+- [Keys that were last cut at many ticks held up every rule](old-cuts-of-firing-keys-stall-every-rule.md)
+- [A preview overlooked a customer whose ratio was infinite](preview-overlooks-an-infinite-ratio.md)
+- [A shipper that seldom sent, and only malformed lines, was SAFE between its batches](seldom-malformed-shipper-is-safe.md)
 - [A key that crosses during a takeover waits for an absent site](key-that-crosses-in-a-takeover-waits-for-an-absent-site.md)
 - [A new site read records by its old seed file](new-site-reads-records-by-its-old-seed-file.md)
 - [After a restore, a page that had opened since the backup resolved while its failure went on](forgotten-page-resolves-on-a-safe-that-lacks-input.md)
