@@ -13,6 +13,7 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 
 ## Open
 
+- [`tail` doubles a busy log that is appended to its archive](tail-doubles-a-log-that-is-appended-to-its-archive.md)
 - [A pair kept `lost_input` after the lost batches had come back](loss-outlasts-its-batches-return.md)
 - [A failing customer was SAFE for a moment beside its open page](safe-beside-an-open-page.md)
 - [Beside a log, series were left out with no doubt](series-are-left-out-with-no-doubt.md)
@@ -94,7 +95,6 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 ## Fixed
 
 - [A rule that was restored just after a pair's handover paged two minutes late](new-rule-pages-late-after-a-handover.md)
-- [`tail` doubled a log that is appended to its archive](tail-doubles-a-log-that-is-appended-to-its-archive.md)
 - [A slow rule calls sites missing although it has time to spare](a-slow-rule-calls-sites-missing-with-time-to-spare.md)
 - [A site that had only answered queries passed for one with no records](answer-passes-for-a-last-word.md)
 - [A customer with no limit answered SAFE](customer-with-no-limit-is-safe.md)

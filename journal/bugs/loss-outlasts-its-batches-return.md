@@ -16,3 +16,6 @@ The loss ends once those batches are in a sealed tick, and any other loss stays.
 **Tests.** `a_snapshots_loss_ends_once_its_batches_count_again_unless_any_other_may_be_lost`, `a_loss_by_damage_ends_once_its_batches_count_again_unless_the_partner_lacks_some`, and on real processes `the_batches_that_a_snapshot_lacks_count_again_once_the_partner_is_back`.
 
 **What is left.** The doubt stays as before if the leader found the loss itself, if the link breaks between the cut and the comparison, and for a rule that is later filled from a damaged log. A key whose only records were lost, and have left every window, is not remembered as silent.
+
+**The fix first gave a wrong SAFE.** A partner's word also ended a loss that a source's receipt had shown. A tester put both members back on snapshots, and the rule was SAFE at 8 with 208 acknowledged.
+A receipt proves that batches are lacking, but not where they end, so such a loss now stays until `accept-loss`. The first test's case "told by a source" had demanded that it end, and now demands that it stay.

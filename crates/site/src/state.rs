@@ -124,8 +124,8 @@ pub struct State {
 /// A loss that ends once a partner has handed in all of its batches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Awaited {
-    /// Its last tick, by which the partner names it. There is none while only a source has told of it.
-    pub through: Option<Tick>,
+    /// Its last tick, by which the partner names it.
+    pub through: Tick,
     /// Its positions, if it is damage that has taken them.
     pub holes: Vec<RangeInclusive<u64>>,
     /// What [`State::lost`] would be without it.
@@ -208,19 +208,11 @@ impl State {
         }
     }
 
-    /// Notes a loss that a partner may make good. Any earlier one then stays, unless it is the same end of the log.
+    /// Notes a loss that a partner may make good. Any earlier one then stays.
     pub fn await_loss(&mut self, loss: Place, holes: Vec<RangeInclusive<u64>>) {
-        let same = self.awaited.take().filter(|it| it.through.is_none() && holes.is_empty());
-        let others = same.map_or(self.lost, |it| it.others);
+        let others = self.lost;
         self.note_loss(loss);
-        self.awaited = Some(Awaited { through: Some(loss.tick), holes, others });
-    }
-
-    /// A source was told of batches that the log lacked as an engine `started`.
-    pub fn await_end(&mut self, started: Tick) {
-        let (others, _) = (self.lost, self.awaited.take());
-        self.note_loss(Place { tick: started, position: 0 });
-        self.awaited = Some(Awaited { through: None, holes: Vec::new(), others });
+        self.awaited = Some(Awaited { through: loss.tick, holes, others });
     }
 
     /// Whether a loss of this tick's input has been made known, whatever became of that.

@@ -31,7 +31,7 @@ pub fn holes_filled(data: &Path, sent: &State) -> io::Result<Option<Tick>> {
         segments.extend(Segment::list(&data.join(strays::DIR))?);
     }
     let spans = strays::spans_of(&segments, |group| strays::is_in(&awaited.holes, group))?;
-    Ok(awaited.through.filter(|_| awaited.holes.iter().all(|hole| cover(&spans, hole))))
+    Ok(awaited.holes.iter().all(|hole| cover(&spans, hole)).then_some(awaited.through))
 }
 
 /// The loss of these batches, if they are all from where the active member went on alone to the `last` that this one confirmed.

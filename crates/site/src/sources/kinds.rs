@@ -18,6 +18,8 @@ pub(super) const LEFT_OUT: u64 = u64::MAX;
 
 /// So many records may be somebody's trial, or an exporter's count of its own readings.
 const STRAY_RECORDS: f64 = 30.0;
+/// The time in which an exporter may count so many.
+const STRAY_TICKS: f64 = (10_000 / TICK_MS) as f64;
 
 /// What is kept for as long as a site has a log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -94,7 +96,8 @@ impl Sources {
         let usual = logs.iter().map(|(_, it)| it.records_per_tick()).sum();
         let mut outnumbered_since = before.and_then(|it| it.outnumbered_since).map(|since| since.min(tick));
         if tick.0.is_multiple_of(1_000 / TICK_MS) {
-            let lines = logs.iter().map(|(_, it)| it.recent_per_tick()).sum();
+            // A log that is seldom flushed has no recent lines for most of the time.
+            let lines = logs.iter().map(|(_, it)| it.recent_per_tick().max(it.records_per_tick())).sum();
             outnumbered_since =
                 self.series_outnumber(lines, tick, rules).then(|| outnumbered_since.unwrap_or(tick));
         }
@@ -132,7 +135,7 @@ impl Sources {
         let unnamed = self.scrapers(tick).filter(|(metrics, _)| !metrics.iter().any(is_named));
         // Each of a scraper's metrics may count the same requests.
         let series: f64 = unnamed.map(|(metrics, it)| it.recent_per_tick() / metrics.len() as f64).sum();
-        series - lines > lines.max(STRAY_RECORDS / (rules.lease_ms() / TICK_MS) as f64)
+        series - lines > lines.max(STRAY_RECORDS / STRAY_TICKS)
     }
 
     /// The rule's sums are exact over the log, and still page.

@@ -97,3 +97,24 @@ fn a_nameless_log_that_pauses_leaves_a_hole_until_its_next_batch_unless_the_seri
         assert!(rig.gaps[0].is_empty());
     }
 }
+
+#[test]
+fn a_log_that_is_seldom_flushed_is_not_outnumbered_by_its_own_exporter() {
+    let mut rig = Rig::new(RULES);
+    for turn in 0..4 {
+        rig.log_and_scrape(1, [30_000, 1_000]);
+        for second in 1..30 {
+            rig.log_and_scrape(1, [0, 1_000]);
+            assert!(!rig.sources.is_log_outnumbered, "{turn} {second}");
+        }
+    }
+    rig.log_and_scrape(120, [0, 1_000]);
+    assert!(rig.sources.is_log_outnumbered, "a log that has stopped for good");
+}
+
+#[test]
+fn an_idle_exporters_own_readings_raise_no_doubt_under_a_long_lease() {
+    let mut rig = Rig::new(&format!("lease = '60s'\n{RULES}"));
+    rig.log_and_scrape(100, [0, 1]);
+    assert!(rig.gaps[0].is_empty());
+}
