@@ -22,5 +22,7 @@
 **What is left.** Take a site with a log of 100 requests a second, and a counter that rises by 100. In one history both are of one server, and in the other of two. The site gets the same bytes.
 `rate()` reads 100, which is low in the second. `rate()` with `where = "status > 0"`, if both have that label, reads 200, which is high in the first. The host's name does not tell, since `--name` replaces it and an exporter may run anywhere.
 
-A tester found that the doubt also fell on a healthy log that is flushed every 30 s, and on an idle site with a lease of a minute. The log is now taken at its usual rate if that is above its recent one, and the allowance for stray records is a rate.
-So a log that stops gaining lines beside a steady exporter is doubted only once its usual rate has halved. The same tester found the rule SAFE for 10 s after its site had been down for 12 s, since a scraper that lags counts for nothing. That has had no attempt, and has no test.
+A tester found that the doubt also fell on a healthy log that is flushed every 30 s, and on an idle site with a lease of a minute. The second is fixed: the allowance for stray records is a rate.
+For the first, the commit "Keep a loss that a source has told of, and take a log at its usual rate" lost to the opposite input: a log that had stopped for good was still not doubted after two minutes.
+Until its next flush the one looks like the other, so the doubt stays, with the expected failure `a_log_that_is_seldom_flushed_is_not_outnumbered_by_its_own_exporter`. Learning the log's pause was not tried.
+The same tester found the rule SAFE for 10 s after its site had been down for 12 s, since a scraper that lags counts for nothing. That has had no attempt, and has no test.

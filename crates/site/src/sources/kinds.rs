@@ -96,8 +96,7 @@ impl Sources {
         let usual = logs.iter().map(|(_, it)| it.records_per_tick()).sum();
         let mut outnumbered_since = before.and_then(|it| it.outnumbered_since).map(|since| since.min(tick));
         if tick.0.is_multiple_of(1_000 / TICK_MS) {
-            // A log that is seldom flushed has no recent lines for most of the time.
-            let lines = logs.iter().map(|(_, it)| it.recent_per_tick().max(it.records_per_tick())).sum();
+            let lines = logs.iter().map(|(_, it)| it.recent_per_tick()).sum();
             outnumbered_since =
                 self.series_outnumber(lines, tick, rules).then(|| outnumbered_since.unwrap_or(tick));
         }
