@@ -6,10 +6,11 @@
 
 `--still` 23008015, `--dense --sources` 21000147 and 9945011, `--tables` 23007098, `--backlogs` 23010041 and `--crowded` 16 now pass. They were not run again at a8ed07c0, so I do not know what mended them.
 
-Five others were shrunk. [A SAFE beside its page](safe-beside-an-open-page.md) and [an early page for a region](restart-beside-lagging-servers-pages.md) are fixed, and the rest are saved as known failures. Their causes are from reading their stories.
+Five others were shrunk. [One is fixed](safe-beside-an-open-page.md), and the rest are saved as known failures. Their causes are from reading their stories.
 
 | Plan | What happens | What is known |
 |---|---|---|
+| `growing-hole-hastens-a-regions-death` | A region pages as soon as its only site is missed | That site has had a growing hole for `unseen_for`. A site has one clock for both kinds of absence, and the status reads it too |
 | `empty-disk-of-a-late-site-opens-a-page` | A page opens that the filled value does not give | A site loses its disk while it turns its records away. Not traced further |
 | `page-opens-beside-a-lying-site` | A true failure pages 1.4 s before the filled value is across | It takes a site that lies |
 | `page-is-held-for-a-late-site-beside-a-lying-one` | A page is held 6 s too long | The same. Seed 20011083 of `--backlogs --sources`, 2 s late, was not shrunk |

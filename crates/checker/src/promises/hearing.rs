@@ -103,12 +103,6 @@ impl Sight {
         }
     }
 
-    /// Whether it has a hole that grows, and still gets some of its records.
-    pub(super) fn is_partly_dark(&self) -> bool {
-        let Self::AtHand(holes) = self else { return false };
-        self.is_unseen() && holes.iter().all(|hole| hole.ticks.end < u64::MAX || hole.part < 1.0)
-    }
-
     /// Whether its sums are at hand, and lack nothing.
     pub(super) fn is_complete(&self) -> bool {
         matches!(self, Self::AtHand(holes) if holes.is_empty())

@@ -292,25 +292,3 @@ fn a_site_that_restarted_during_a_page_and_has_recovered_is_not_among_those_that
         assert_eq!(told(&stage), ["firing", "firing", "resolved"], "{config}");
     }
 }
-
-/// Site 0 has long lacked 300 of its 1,000 records, which the total can spare. It then leaves for good.
-#[test]
-fn a_site_whose_servers_have_long_lagged_has_all_of_unseen_for_once_it_goes_missing() {
-    let config =
-        "fields.x.type = 'number'\n[[rule]]\nname = 'r'\nvalue = 'sum(x)'\nwindow = '10s'\nbelow = 2500";
-    let mut stage = staged(config, [1_000; 3]);
-    stage.run_to(40.0);
-    let (from, part) = (Stage::tick_ending(40.0), Part::of(0.3));
-    for second in 0..150 {
-        let through = from + 10 * second;
-        stage.gaps[0] = Gaps::from_iter([Gap { from, through, is_growing: true, part, ..Gap::WHOLE }]);
-        stage.windows[0] = [1_000 - 30 * i128::from(second.min(10)); 2];
-        stage.run(1_000);
-    }
-    stage.stop(0);
-    stage.cut_off.insert((0, 0));
-    stage.run(115_000);
-    assert_eq!(told(&stage), [""; 0]);
-    stage.run(20_000);
-    assert_eq!(told(&stage), ["firing"]);
-}

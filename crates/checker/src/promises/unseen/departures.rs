@@ -137,11 +137,6 @@ impl Site {
             };
             if sight.is_unseen() { stayed_away } else { has_no_new_hole() }
         });
-        // Rule 4: its time starts again as the records that it still had go too, if a finding has shown it to have some.
-        let partly_dark = last.filter(|it| sight.is_away() && it.sight.is_partly_dark());
-        let starts_again =
-            partly_dark.is_some_and(|it| Tick::at(it.when_ms.end).0 > decided(case, it.when_ms.start));
-        let goes_on = goes_on && partly_dark.is_none();
         let (noticed, was_at_hand) =
             (Tick::at(when_ms.start).0, goes_on && last.is_some_and(|it| !it.sight.is_away()));
         if !goes_on {
@@ -149,8 +144,7 @@ impl Site {
             let earlier = self.departures.last();
             let since =
                 |test: fn(&Sight) -> bool| earlier.filter(|it| !self.was_found(case, it, &spell, test));
-            let unseen = since(|it| !it.is_unseen()).filter(|_| !starts_again);
-            let left = unseen.map_or(left, |it| it.left.start.min(left));
+            let left = since(|it| !it.is_unseen()).map_or(left, |it| it.left.start.min(left));
             self.departures.push(Departure {
                 site: self.number,
                 went_missing: Vec::new(),

@@ -46,8 +46,6 @@ pub(in crate::monitor) struct Absence {
     pub was_met: bool,
     /// At the last round.
     lack: Lack,
-    /// Whether it still brought some of its records then, beside its growing holes. If it goes missing, those have only just gone.
-    is_partial: bool,
     /// Rule 8. It lasts even if the maintenance ends.
     is_dropped: bool,
 }
@@ -289,12 +287,10 @@ impl Absences {
                 old => {
                     let new = Absence { since, left: since, seen_through, lack, ..Absence::default() };
                     let Absence { since, seen_through, is_dropped, .. } =
-                        old.filter(|old| old.lack > Lack::Hole && !old.is_partial).unwrap_or(new);
+                        old.filter(|old| old.lack > Lack::Hole).unwrap_or(new);
                     self.begin(rule, site, Absence { since, seen_through, is_dropped, ..new })
                 }
             };
-            absence.is_partial =
-                lack == Lack::GrowingHole && holes(site).all(|gap| !gap.is_growing || gap.part < Part::WHOLE);
             // Rule 8.
             let is_given_up = departure.is_none() && scope.excluded.binary_search(&site).is_ok();
             let has_run_out = tick >= absence.since + rule.unseen_for_ticks();
