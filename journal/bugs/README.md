@@ -13,6 +13,7 @@ What is left of [a pair with two bad disks](../pairs.md#two-bad-disks) is the ex
 
 ## Open
 
+- [A site whose servers had long lagged pages a low total as soon as it goes missing](restart-beside-lagging-servers-pages.md)
 - [A pair's only live member resolves a true page when it restarts on a damaged log](damaged-member-resolves-a-true-page.md)
 - [`tail` doubles a busy log that is appended to its archive](tail-doubles-a-log-that-is-appended-to-its-archive.md)
 - [A pair kept `lost_input` after the lost batches had come back](loss-outlasts-its-batches-return.md)

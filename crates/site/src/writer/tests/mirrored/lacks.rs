@@ -94,7 +94,7 @@ fn a_snapshots_loss_ends_once_its_batches_count_again_unless_any_other_may_be_lo
         }
         let is_left = flaw != "none";
         assert_eq!(Standby::leaves_a_loss_at(&mut site, standby.dir.clone()), is_left, "{flaw}");
-        assert!(is_left || site.window().0 == [6, 141]);
+        assert!(!["none", "told by a source"].contains(&flaw) || site.window().0 == [6, 141]);
     }
 }
 
