@@ -4,6 +4,7 @@ use proptest::collection::{btree_map, btree_set, vec};
 use proptest::prelude::*;
 use safezone_rules::GroupKey;
 
+mod released;
 mod withheld;
 
 use super::*;
