@@ -85,6 +85,7 @@ impl SiteId {
     pub const OUTSIDER: Self = Self(u32::MAX);
 
     /// Its place in a list that has an entry for every site.
+    #[inline]
     pub fn index(self) -> usize {
         self.0 as usize
     }

@@ -23,7 +23,7 @@ pub(crate) use self::limits::{LimitsChange, LimitsWriter};
 pub use self::packed::Packed;
 pub use self::rows::{KeyId, Rows, Sums};
 pub use self::statement::{Bucket, Hashing, Mode, Statement};
-pub(crate) use self::table::{Places, Table};
+pub(crate) use self::table::{Places, Table, prefetch_all, room_for};
 pub use self::transcript::StreamMark;
 pub(crate) use self::transcript::{Entry, Layout, Resumption, Transcript};
 pub use self::window::Window;

@@ -12,40 +12,46 @@ pub struct Packed(Form);
 
 const _: () = assert!(size_of::<Packed>() == 16);
 
-/// An id gives its bucket.
+/// An id gives its bucket. The forms with one have the lowest tags, so that a search of a table has one test for them all.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[repr(u8)]
 enum Form {
-    UnnamedDebt(Bucket, i64),
-    Debt(i32, KeyId),
-    Lends(i32, KeyId),
+    UnnamedDebt(Bucket, i64) = 5,
+    Debt(i32, KeyId) = 0,
+    Lends(i32, KeyId) = 1,
     /// The floor, and the records.
-    Fires(Varints<SPARE_BYTES>, KeyId),
-    NoRow(Bucket),
-    Pair(u16, i32, KeyId),
-    Row(Varints<SPARE_BYTES>, KeyId),
-    Other(Bucket, Box<Statement>),
+    Fires(Varints<SPARE_BYTES>, KeyId) = 2,
+    NoRow(Bucket) = 6,
+    Pair(u16, i32, KeyId) = 3,
+    Row(Varints<SPARE_BYTES>, KeyId) = 4,
+    Other(Bucket, Box<Statement>) = 7,
 }
 
 impl Packed {
     /// The statement's keys must be in the bucket.
-    #[inline]
+    #[inline(always)]
     pub fn new(bucket: Bucket, statement: &Statement) -> Self {
-        let short = || {
-            Some(match *statement {
-                Statement::Owes { key: None, floor } => Form::UnnamedDebt(bucket, floor),
-                Statement::Owes { key: Some(key), floor } => Form::Debt(floor.try_into().ok()?, key),
-                Statement::Lends { key, floor } => Form::Lends(floor.try_into().ok()?, key),
-                Statement::Fires { key, floor, records } => {
-                    Form::Fires(Varints::of(&[floor.into(), records.into()])?, key)
-                }
-                Statement::Pushes(ref rows) if rows.is_empty() => Form::NoRow(bucket),
-                Statement::Pushes(ref rows) => match rows.as_pair() {
-                    Some((count, sum, key)) => Form::Pair(count, sum, key),
-                    None => rows.narrow().map(|(key, sums)| Form::Row(sums, key))?,
-                },
-            })
-        };
-        Self(short().unwrap_or_else(|| Form::Other(bucket, Box::new(statement.clone()))))
+        Self(
+            Self::short(bucket, statement)
+                .unwrap_or_else(|| Form::Other(bucket, Box::new(statement.clone()))),
+        )
+    }
+
+    #[inline(always)]
+    fn short(bucket: Bucket, statement: &Statement) -> Option<Form> {
+        Some(match *statement {
+            Statement::Owes { key: None, floor } => Form::UnnamedDebt(bucket, floor),
+            Statement::Owes { key: Some(key), floor } => Form::Debt(floor.try_into().ok()?, key),
+            Statement::Lends { key, floor } => Form::Lends(floor.try_into().ok()?, key),
+            Statement::Fires { key, floor, records } => {
+                Form::Fires(Varints::of(&[floor.into(), records.into()])?, key)
+            }
+            Statement::Pushes(ref rows) if rows.is_empty() => Form::NoRow(bucket),
+            Statement::Pushes(ref rows) => match rows.as_pair() {
+                Some((count, sum, key)) => Form::Pair(count, sum, key),
+                None => rows.narrow().map(|(key, sums)| Form::Row(sums, key))?,
+            },
+        })
     }
 
     /// The bucket that it is about.
@@ -62,7 +68,7 @@ impl Packed {
     }
 
     /// What was packed.
-    #[inline]
+    #[inline(always)]
     pub fn statement(&self) -> Statement {
         match self.0 {
             Form::UnnamedDebt(_, floor) => Statement::Owes { key: None, floor },

@@ -34,7 +34,7 @@ impl Rows {
     pub const NONE: Self = Self(Form::Empty);
 
     /// Those of a bucket with one key.
-    #[inline]
+    #[inline(always)]
     pub fn one(id: KeyId, sums: &[i128]) -> Self {
         if let [count, sum] = *sums
             && let (Ok(count), Ok(sum)) = (count.try_into(), sum.try_into())
@@ -48,6 +48,7 @@ impl Rows {
     }
 
     /// Whether there is no key.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         matches!(self.0, Form::Empty)
     }
@@ -70,8 +71,21 @@ impl Rows {
         Some(self.sums(self.ids(dims).position(|id| id == key)?, dims))
     }
 
+    /// Merges the sums of the nth key into as many others, one by one.
+    #[inline(always)]
+    pub fn merge_sums(&self, nth: usize, others: &mut [i128], merge: impl Fn(i128, i128) -> i128) {
+        let (dims, others) = (others.len(), others.iter_mut());
+        let merge = |(other, sum): (&mut i128, i128)| *other = merge(*other, sum);
+        match &self.0 {
+            Form::Empty => {}
+            &Form::Pair(count, sum, _) => others.zip([count.into(), sum.into()]).for_each(merge),
+            Form::Short(short, _) => others.zip(short.numbers().map(i128::from)).for_each(merge),
+            Form::Long(all) => others.zip(all[nth * (1 + dims) + 1..].iter().copied()).for_each(merge),
+        }
+    }
+
     /// The first sum of the first key, which is a count of records.
-    #[inline]
+    #[inline(always)]
     pub fn first_sum(&self) -> Option<i128> {
         match &self.0 {
             Form::Empty => None,
@@ -92,11 +106,13 @@ impl Rows {
     }
 
     /// The one key and its sums, if they are no such pair and fit in so many bytes.
+    #[inline]
     pub(super) fn narrow<const BYTES: usize>(&self) -> Option<(KeyId, Varints<BYTES>)> {
         if let Form::Short(sums, id) = &self.0 { Some((*id, sums.resized()?)) } else { None }
     }
 
     /// The reverse.
+    #[inline]
     pub(super) fn widen<const BYTES: usize>(id: KeyId, sums: Varints<BYTES>) -> Self {
         const { assert!(BYTES <= SHORT_BYTES) };
         Self(Form::Short(sums.resized().expect("they get more room"), id))
@@ -154,36 +170,38 @@ pub(super) struct Varints<const BYTES: usize>([u8; BYTES]);
 const MORE: u8 = 0x80;
 
 impl<const BYTES: usize> Varints<BYTES> {
-    #[inline]
+    #[inline(always)]
     pub fn of(numbers: &[i128]) -> Option<Self> {
-        let mut bytes = [0; BYTES];
-        let mut room = bytes.iter_mut();
+        let (mut all, mut len) = (0_u128, 0);
         for number in numbers {
             let number = i64::try_from(*number).ok()?;
-            let mut rest = (number << 1 ^ number >> 63).cast_unsigned();
-            while rest >= u64::from(MORE) {
-                *room.next()? = rest.to_le_bytes()[0] | MORE;
-                rest >>= 7;
-            }
-            *room.next()? = rest.to_le_bytes()[0];
+            let (bytes, count) = spread((number << 1 ^ number >> 63).cast_unsigned());
+            all |= bytes.wrapping_shl(8 * len);
+            len += count;
         }
-        Some(Self(bytes))
+        (len as usize <= BYTES).then(|| Self::from_bits(all))
     }
 
     #[inline]
     pub fn numbers(&self) -> impl Iterator<Item = i64> {
-        let mut bytes = self.0.iter();
+        let mut rest = self.bits();
         std::iter::repeat_with(move || {
-            let (mut bits, mut shift) = (0, 0);
-            for byte in bytes.by_ref() {
-                bits |= u64::from(byte & !MORE) << shift;
-                shift += 7;
-                if *byte < MORE {
-                    break;
-                }
-            }
+            let (bits, count) = gather(rest);
+            rest = rest.unbounded_shr(8 * count);
             (bits >> 1).cast_signed() ^ -(bits & 1).cast_signed()
         })
+    }
+
+    #[inline(always)]
+    fn bits(&self) -> u128 {
+        let mut bytes = [0; 16];
+        bytes[..BYTES].copy_from_slice(&self.0);
+        u128::from_le_bytes(bytes)
+    }
+
+    #[inline(always)]
+    fn from_bits(bits: u128) -> Self {
+        Self(*bits.to_le_bytes().first_chunk().expect("there are fewer than 16"))
     }
 
     #[inline(never)]
@@ -195,10 +213,40 @@ impl<const BYTES: usize> Varints<BYTES> {
 
     #[inline]
     fn resized<const OTHER: usize>(&self) -> Option<Varints<OTHER>> {
-        let (mut bytes, (kept, dropped)) = ([0; OTHER], self.0.split_at(BYTES.min(OTHER)));
-        bytes[..kept.len()].copy_from_slice(kept);
-        dropped.iter().all(|byte| *byte == 0).then_some(Varints(bytes))
+        (OTHER >= BYTES || self.bits() >> (8 * OTHER) == 0).then(|| Varints::from_bits(self.bits()))
     }
+}
+
+/// The bytes of a number, and how many they are. Most numbers take one or two, and nothing branches on which.
+#[inline(always)]
+fn spread(number: u64) -> (u128, u32) {
+    let is_long = number >= u64::from(MORE);
+    let (bytes, count) =
+        if number < 1 << 14 { ((number >> 7).into(), u32::from(is_long)) } else { spread_rest(number >> 7) };
+    (bytes << 8 | u128::from((number.to_le_bytes()[0] & !MORE) | (u8::from(is_long) * MORE)), count + 1)
+}
+
+#[inline(never)]
+fn spread_rest(number: u64) -> (u128, u32) {
+    spread(number)
+}
+
+/// The reverse, for the number that some bytes begin with.
+#[inline(always)]
+fn gather(bytes: u128) -> (u64, u32) {
+    let [first, second, ..] = bytes.to_le_bytes();
+    let is_long = first >= MORE;
+    let (rest, count) = if (first & second) < MORE {
+        (u64::from(is_long) * u64::from(second), u32::from(is_long))
+    } else {
+        gather_rest(bytes >> 8)
+    };
+    (rest << 7 | u64::from(first & !MORE), count + 1)
+}
+
+#[inline(never)]
+fn gather_rest(bytes: u128) -> (u64, u32) {
+    gather(bytes)
 }
 
 /// They are stored as one number, so the zeros at their end take no room.

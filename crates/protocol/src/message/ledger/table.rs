@@ -10,7 +10,19 @@ use serde::{Deserialize, Serialize};
 
 use super::statement::Bucket;
 
-/// Each item is at its home or after it, with no empty slot between. From about a third to three quarters of the slots are taken.
+/// How many items fit in the block of memory that so many take. Allocators have four sizes of block to each power of 2.
+pub(crate) fn room_for<T>(items: usize) -> usize {
+    let bytes = items * size_of::<T>();
+    bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(16)) / size_of::<T>()
+}
+
+/// Has the processor fetch all of these.
+#[inline]
+pub(crate) fn prefetch_all<T>(items: &[T]) {
+    (0..items.len()).step_by((64 / size_of::<T>()).max(1)).for_each(|at| prefetch_index(items, at));
+}
+
+/// Each item is at its home or after it, with no empty slot between. From about half to four fifths of the slots are taken.
 ///
 /// Every `key` must give an item's bucket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,18 +77,24 @@ impl<T> Table<T> {
     pub fn prefetch(&self, bucket: Bucket) {
         let home = self.home(bucket);
         prefetch_index(&self.slots, home);
-        prefetch_index(&self.slots, home + 3);
+        prefetch_index(&self.slots, home + 4);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, bucket: Bucket, key: impl Fn(&T) -> Bucket) -> Option<&T> {
-        self.slots.get(self.find(bucket, key))?.as_ref()
+        let mut slot = self.home(bucket);
+        loop {
+            match self.slots.get(slot)?.as_ref()? {
+                item if key(item) == bucket => return Some(item),
+                _ => slot = self.after(slot),
+            }
+        }
     }
 
     /// Gives the item that the bucket had.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, item: T, key: impl Fn(&T) -> Bucket) -> Option<T> {
-        if 4 * (self.len + 1) > 3 * self.slots.len() {
+        if 5 * (self.len + 1) > 4 * self.slots.len() {
             self.refit(&key);
         }
         let old = self.slots[self.find(key(&item), key)].replace(item);
@@ -96,7 +114,7 @@ impl<T> Table<T> {
             slot = self.after(slot);
         }
         self.len -= 1;
-        if 4 + self.len < self.slots.len() / 3 {
+        if 4 + self.len < self.slots.len() * 7 / 16 {
             self.refit(&key);
         }
         Some(old)
@@ -104,7 +122,8 @@ impl<T> Table<T> {
 
     #[cold]
     fn refit(&mut self, key: &impl Fn(&T) -> Bucket) {
-        let empty = std::iter::repeat_with(|| None).take(4 + self.len * 7 / 4).collect();
+        let empty =
+            std::iter::repeat_with(|| None).take(room_for::<Option<T>>(4 + self.len * 3 / 2)).collect();
         for item in std::mem::replace(&mut self.slots, empty).into_iter().flatten() {
             let slot = self.find(key(&item), key);
             self.slots[slot] = Some(item);
@@ -126,7 +145,17 @@ impl Places {
         self.0.prefetch(bucket);
     }
 
-    #[inline]
+    /// The same for any bucket.
+    pub fn prefetch_all(&self) {
+        prefetch_all(&self.0.slots);
+    }
+
+    /// In no order.
+    pub fn iter(&self) -> impl Iterator<Item = (Bucket, u32)> {
+        self.0.iter().map(|(bucket, place)| (*bucket, place.get() - 1))
+    }
+
+    #[inline(always)]
     pub fn get(&self, bucket: Bucket) -> Option<u32> {
         self.0.get(bucket, |it| it.0).map(|(_, place)| place.get() - 1)
     }
