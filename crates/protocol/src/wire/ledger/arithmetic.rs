@@ -14,107 +14,138 @@ const LEAST_CHANCE: u16 = 32;
 /// A reader looks this many bytes beyond those that the writer had written at the same decision.
 const LOOKAHEAD: usize = 8;
 
-/// Writes decisions, or reads them.
-pub struct Arithmetic<'a> {
-    /// The bytes that are not yet settled, as a fraction, lie from `low` to `high`. Their first bytes differ.
+/// Writes decisions, or reads them. Each way is compiled by itself, so a reader spends nothing on the values that it
+/// ignores.
+pub struct Arithmetic<D> {
+    /// The bytes that are not yet settled, as a fraction, lie from `low` to `low + span`. The first bytes of those differ.
     low: u64,
-    high: u64,
-    end: End<'a>,
+    span: u64,
+    way: D,
 }
 
-enum End<'a> {
-    Writer(Vec<u8>),
-    /// `next` holds the last of the `taken` bytes. Those beyond the end are zeros.
-    Reader {
-        bytes: &'a [u8],
-        taken: usize,
-        next: u64,
-    },
+/// Writing, or reading.
+pub trait Way {
+    const WRITES: bool;
+
+    /// How far the bytes lie above `low`, which only a reader knows.
+    fn lead(&mut self) -> Option<&mut u64>;
+
+    /// The next byte is settled.
+    fn settle(&mut self, byte: u8);
+
+    /// How many bytes a reader has beyond those that a writer would give for the decisions so far. It is negative once
+    /// the reader is making decisions up, and always 0 for a writer.
+    fn surplus(&self) -> isize;
 }
 
-impl<'a> Arithmetic<'a> {
+pub struct Writer(Vec<u8>);
+
+impl Way for Writer {
+    const WRITES: bool = true;
+
+    fn lead(&mut self) -> Option<&mut u64> {
+        None
+    }
+
+    #[inline(always)]
+    fn settle(&mut self, byte: u8) {
+        self.0.push(byte);
+    }
+
+    fn surplus(&self) -> isize {
+        0
+    }
+}
+
+/// `lead` is of the last of the `taken` bytes. Those beyond the end are zeros.
+pub struct Reader<'a> {
+    bytes: &'a [u8],
+    taken: usize,
+    lead: u64,
+}
+
+impl Way for Reader<'_> {
+    const WRITES: bool = false;
+
+    fn lead(&mut self) -> Option<&mut u64> {
+        Some(&mut self.lead)
+    }
+
+    #[inline(always)]
+    fn settle(&mut self, _: u8) {
+        self.lead = self.lead << 8 | u64::from(self.bytes.get(self.taken).copied().unwrap_or(0));
+        self.taken += 1;
+    }
+
+    fn surplus(&self) -> isize {
+        (self.bytes.len() + LOOKAHEAD - 1).wrapping_sub(self.taken).cast_signed()
+    }
+}
+
+impl Arithmetic<Writer> {
     pub fn writer() -> Self {
-        Self { low: 0, high: u64::MAX, end: End::Writer(Vec::new()) }
+        Self { low: 0, span: u64::MAX, way: Writer(Vec::new()) }
     }
 
+    /// What it has written. It is never empty.
+    pub fn finish(self) -> Vec<u8> {
+        let Writer(mut bytes) = self.way;
+        bytes.push(self.low.to_be_bytes()[0] + 1);
+        bytes
+    }
+}
+
+impl<'a> Arithmetic<Reader<'a>> {
     pub fn reader(bytes: &'a [u8]) -> Self {
-        let next = u64::from_be_bytes(std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0)));
-        Self { low: 0, high: u64::MAX, end: End::Reader { bytes, taken: LOOKAHEAD, next } }
+        let lead = u64::from_be_bytes(std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0)));
+        Self { low: 0, span: u64::MAX, way: Reader { bytes, taken: LOOKAHEAD, lead } }
     }
+}
 
+impl<D: Way> Arithmetic<D> {
     /// A writer writes `yes` and returns it. A reader ignores it, and returns what was written.
     #[inline(always)]
     pub fn decide(&mut self, chance_of_yes: u16, yes: bool) -> bool {
         let chance = chance_of_yes.clamp(LEAST_CHANCE, LEAST_CHANCE.wrapping_neg());
-        let middle = self.low + ((self.high - self.low) >> CHANCE_BITS) * u64::from(chance);
-        let yes = match self.end {
-            End::Writer(_) => yes,
-            End::Reader { next, .. } => next <= middle,
-        };
-        (self.low, self.high) = (
-            select_unpredictable(yes, self.low, middle.wrapping_add(1)),
-            select_unpredictable(yes, middle, self.high),
-        );
-        self.shift();
+        let middle = (self.span >> CHANCE_BITS) * u64::from(chance);
+        let yes = self.way.lead().map_or(yes, |lead| *lead <= middle);
+        let span = select_unpredictable(yes, middle, self.span - middle - 1);
+        self.narrow(select_unpredictable(yes, 0, middle + 1), span);
         yes
     }
 
     /// The same for the lowest bits of a number, up to [`CHANCE_BITS`] of them, each with an even chance.
-    #[inline]
+    #[inline(always)]
     pub fn even(&mut self, count: u32, bits: u64) -> u64 {
-        let (width, last) = ((self.high - self.low) >> count, (1 << count) - 1);
+        let (width, last) = (self.span >> count, (1 << count) - 1);
         if width == 0 {
-            return (0..count)
-                .rev()
-                .fold(0, |read, bit| read << 1 | u64::from(self.decide(EVEN, bits >> bit & 1 == 1)));
+            return self.even_in_turn(count, bits);
         }
-        let bits = match self.end {
-            End::Writer(_) => bits & last,
-            End::Reader { next, .. } => ((next - self.low) / width).min(last),
-        };
-        self.low += bits * width;
-        self.high = if bits == last { self.high } else { self.low + (width - 1) };
-        self.shift();
+        let bits = self.way.lead().map_or(bits & last, |lead| (*lead / width).min(last));
+        self.narrow(bits * width, select_unpredictable(bits == last, self.span - bits * width, width - 1));
         bits
     }
 
-    /// Writes or passes the bytes that are settled.
+    #[cold]
+    fn even_in_turn(&mut self, count: u32, bits: u64) -> u64 {
+        (0..count).rev().fold(0, |read, bit| read << 1 | u64::from(self.decide(EVEN, bits >> bit & 1 == 1)))
+    }
+
+    /// The bytes lie in a span that begins so far above `low`. It writes or passes those that are then settled.
     #[inline(always)]
-    fn shift(&mut self) {
-        if (self.low ^ self.high) >> 56 == 0 {
-            self.shift_bytes();
+    fn narrow(&mut self, above: u64, span: u64) {
+        (self.low, self.span) = (self.low + above, span);
+        if let Some(lead) = self.way.lead() {
+            *lead -= above;
+        }
+        while (self.low ^ (self.low + self.span)) >> 56 == 0 {
+            self.way.settle(self.low.to_be_bytes()[0]);
+            (self.low, self.span) = (self.low << 8, self.span << 8 | 0xff);
         }
     }
 
-    #[inline(never)]
-    fn shift_bytes(&mut self) {
-        while (self.low ^ self.high) >> 56 == 0 {
-            match &mut self.end {
-                End::Writer(bytes) => bytes.push(self.low.to_be_bytes()[0]),
-                End::Reader { bytes, taken, next } => {
-                    *next = *next << 8 | u64::from(bytes.get(*taken).copied().unwrap_or(0));
-                    *taken += 1;
-                }
-            }
-            (self.low, self.high) = (self.low << 8, self.high << 8 | 0xff);
-        }
-    }
-
-    /// How many bytes a reader has beyond those that a writer would give for the decisions so far. It is negative once
-    /// the reader is making decisions up, and always 0 for a writer.
+    /// See [`Way::surplus`].
     pub fn surplus(&self) -> isize {
-        match self.end {
-            End::Writer(_) => 0,
-            End::Reader { bytes, taken, .. } => {
-                (bytes.len() + LOOKAHEAD - 1).wrapping_sub(taken).cast_signed()
-            }
-        }
-    }
-
-    /// What a writer has written. It is never empty.
-    pub fn finish(self) -> Vec<u8> {
-        let End::Writer(mut bytes) = self.end else { return Vec::new() };
-        bytes.push(self.low.to_be_bytes()[0] + 1);
-        bytes
+        self.way.surplus()
     }
 }

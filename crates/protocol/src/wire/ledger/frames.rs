@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use super::Shape;
-use super::coder::{Coder, LONG_LIST, Topic};
+use super::arithmetic::Way;
+use super::chances::Topic;
+use super::coder::{Coder, LONG_LIST};
 use super::held::{CLASSES, Held, Place};
 use super::names;
 use super::seal::Seal;
@@ -20,6 +22,9 @@ const UPDATE: u8 = 0;
 const REPLY: u8 = 1;
 const ANSWER: u8 = 2;
 const LIMITS: u8 = 3;
+
+/// A reader makes room for no more changes than this before it has read them.
+const MOST_FORESEEN: usize = 1 << 12;
 
 type Change = (Bucket, Statement);
 
@@ -86,7 +91,7 @@ impl Frames {
     #[expect(clippy::cast_possible_truncation, reason = "it has fewer bits than an id")]
     pub fn with_ids(
         &mut self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         frame: &Frame,
         seal: impl FnOnce(&[KeyId]) -> Option<Seal>,
     ) -> Result<(Frame, Deferred), WireError> {
@@ -104,7 +109,7 @@ impl Frames {
         Ok((frame, (ids, None)))
     }
 
-    fn code(&mut self, coder: &mut Coder<'_>, frame: &Frame) -> Result<Frame, WireError> {
+    fn code(&mut self, coder: &mut Coder<'_, impl Way>, frame: &Frame) -> Result<Frame, WireError> {
         let (no_reply, no_answer) = (Reply::default(), Answer::default());
         let (kind, update, reply, answer) = match frame {
             Frame::Update(update) => (UPDATE, update, &no_reply, &no_answer),
@@ -112,7 +117,7 @@ impl Frames {
             Frame::Answer(answer) => (ANSWER, &no_reply.update, &no_reply, answer),
             Frame::Limits(_) => (LIMITS, &no_reply.update, &no_reply, &no_answer),
         };
-        self.kind = coder.symbol(Topic::Kind.given([self.kind.into()]), 2, kind);
+        self.kind = coder.symbol::<4>(Topic::Kind.given([self.kind.into()]), kind);
         match self.kind {
             UPDATE => self.update(coder, &[], update).map(Frame::Update),
             REPLY => self.reply(coder, reply, &no_answer).map(Frame::Reply),
@@ -156,7 +161,7 @@ impl Frames {
         for (bucket, statement) in changes {
             let Some(&id) = left.next_if(|id| hashing.bucket(**id) == *bucket) else { continue };
             fill_id(statement, *hashing.ids(*bucket).start(), id, dims);
-            self.held.place(*bucket).into_iter().for_each(|place| _ = self.held.replace(place, statement));
+            self.held.fill(*bucket, statement);
         }
         for rows in answers.iter_mut().flat_map(|answer| &mut answer.rows) {
             let found = rows.ids(dims).next().and_then(|first| find(hashing.bucket(first)));
@@ -165,7 +170,12 @@ impl Frames {
         frame
     }
 
-    fn reply(&mut self, coder: &mut Coder<'_>, reply: &Reply, blank: &Answer) -> Result<Reply, WireError> {
+    fn reply(
+        &mut self,
+        coder: &mut Coder<'_, impl Way>,
+        reply: &Reply,
+        blank: &Answer,
+    ) -> Result<Reply, WireError> {
         let directives = self.directions.pop_front().ok_or(UNASKED)?;
         let update = self.update(coder, &directives, &reply.update)?;
         let buckets = Vec::from_iter(directives.iter().map(|(bucket, _)| *bucket));
@@ -183,7 +193,7 @@ impl Frames {
 
     fn answer(
         &mut self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         buckets: &[Bucket],
         answer: &Answer,
     ) -> Result<Answer, WireError> {
@@ -209,7 +219,7 @@ impl Frames {
 
     fn update(
         &mut self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         directives: &[(Bucket, Mode)],
         update: &Update,
     ) -> Result<Update, WireError> {
@@ -228,7 +238,7 @@ impl Frames {
     /// A bucket that had a directive is not named. One that is held is named by its place, and any other in full.
     fn changes(
         &mut self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         directives: &[(Bucket, Mode)],
         changes: &[Change],
     ) -> Result<Vec<Change>, WireError> {
@@ -243,29 +253,41 @@ impl Frames {
                 new.push((*bucket, statement));
             }
         }
-        let (mut read, blank) = (Vec::with_capacity(changes.len().max(directives.len())), Statement::NO_DEBT);
+        // A byte has about one statement.
+        let unasked = coder.bytes_left().min(MOST_FORESEEN);
+        let mut read = Vec::with_capacity(changes.len().max(directives.len() + unasked));
+        let (mut numbers, blank) = (Vec::new(), Statement::NO_DEBT);
+        let context = |class: u8| Topic::Count.given([1 + u32::from(self.kind), class.into()]);
         // Places must stay as they are until all have been named.
         let mut moving = self.directed(coder, directives, &directed, &mut read)?;
         for (class, given) in (0..).zip(&mut held) {
             given.sort_unstable_by_key(|(slot, _)| *slot);
-            let changed = self.some_of(coder, class, self.held.len_of(class) as u64, given, &blank)?;
-            changed.iter().for_each(|&(slot, _)| self.held.prefetch(Place { class, slot }));
-            for (slot, given) in changed {
-                let (bucket, ref old) = self.held.at(Place { class, slot });
+            numbers.clear();
+            let slots = given.iter().map(|(slot, _)| *slot);
+            coder.members(context(class), self.held.len_of(class) as u64, slots, |slot| {
+                self.held.prefetch(Place { class, slot });
+                numbers.push(slot);
+            })?;
+            for (nth, place) in numbers.iter().map(|&slot| Place { class, slot }).enumerate() {
+                let ((bucket, ref old), given) =
+                    (self.held.at(place), given.get(nth).map_or(&blank, |it| it.1));
                 let new = Cell { shape: self.shape, bucket, old }.code(coder, Occasion::Unasked, given)?;
-                if !self.held.replace(Place { class, slot }, &new) {
+                if !self.held.replace(place, (bucket, old), &new) {
                     moving.push(read.len());
                 }
                 read.push((bucket, new));
             }
         }
-        for (bucket, given) in self.some_of(coder, u8::MAX, self.shape.buckets(), &new, &blank)? {
-            let cell = Cell { shape: self.shape, bucket, old: &blank };
+        numbers.clear();
+        let buckets = new.iter().map(|(bucket, _)| *bucket);
+        coder.members(context(u8::MAX), self.shape.buckets(), buckets, |bucket| numbers.push(bucket))?;
+        for (nth, &bucket) in numbers.iter().enumerate() {
+            let (cell, given) = (Cell { shape: self.shape, bucket, old: &blank }, new.get(nth));
             moving.push(read.len());
-            read.push((bucket, cell.code(coder, Occasion::Unasked, given)?));
+            read.push((bucket, cell.code(coder, Occasion::Unasked, given.map_or(&blank, |it| it.1))?));
         }
         self.held.set_some(&read, &moving)?;
-        read.sort_unstable_by_key(|(bucket, _)| *bucket);
+        let read = in_order(read);
         let is_each_once = read.is_sorted_by(|(before, _), (after, _)| before < after);
         is_each_once.then_some(read).ok_or(WireError("a bucket is listed twice"))
     }
@@ -273,7 +295,7 @@ impl Frames {
     /// Begins a list of changes with the statements that were directed. Gives the places in it of those that may be held.
     fn directed(
         &self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         directives: &[(Bucket, Mode)],
         given: &[&Statement],
         read: &mut Vec<Change>,
@@ -305,23 +327,17 @@ impl Frames {
         Ok(moving)
     }
 
-    /// Which numbers below `range` have a change, each with what a writer has for it.
-    fn some_of<'a>(
-        &self,
-        coder: &mut Coder<'_>,
-        class: u8,
-        range: u64,
-        given: &'a [(u32, &'a Statement)],
-        blank: &'a Statement,
-    ) -> Result<Vec<(u32, &'a Statement)>, WireError> {
-        let context = Topic::Count.given([1 + u32::from(self.kind), class.into()]);
-        let numbers =
-            coder.subset(context, range, &Vec::from_iter(given.iter().map(|(number, _)| *number)))?;
-        let statements = given.iter().map(|(_, statement)| *statement).chain(std::iter::repeat(blank));
-        Ok(numbers.into_iter().zip(statements).collect())
-    }
-
-    fn tick(&mut self, coder: &mut Coder<'_>, tick: Tick) -> Result<Tick, WireError> {
+    fn tick(&mut self, coder: &mut Coder<'_, impl Way>, tick: Tick) -> Result<Tick, WireError> {
         coder.after(Topic::Tick.given([self.kind.into()]), &mut self.tick, tick.0).map(Tick)
     }
+}
+
+/// Changes are long, and so are moved only once.
+#[expect(clippy::cast_possible_truncation, reason = "the low bits are the place")]
+fn in_order(mut changes: Vec<Change>) -> Vec<Change> {
+    let key = |(at, (bucket, _)): (u64, &Change)| u64::from(*bucket) << u32::BITS | at;
+    let mut keys = Vec::from_iter((0..).zip(&changes).map(key));
+    keys.sort_unstable();
+    let take = |key: u64| std::mem::replace(&mut changes[key as u32 as usize], (0, Statement::NO_DEBT));
+    keys.into_iter().map(take).collect()
 }

@@ -5,7 +5,7 @@
 use prefetch_index::prefetch_index;
 
 use super::Shape;
-use crate::message::ledger::{Bucket, Packed, Places, Statement};
+use crate::message::ledger::{Bucket, Packed, Places, Statement, room_for};
 use crate::wire::WireError;
 use crate::wire::bits::digits;
 
@@ -60,7 +60,7 @@ impl Held {
         self.classes[usize::from(class)].len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn at(&self, place: Place) -> (Bucket, Statement) {
         let packed = &self.classes[usize::from(place.class)][place.slot as usize];
         (packed.bucket(self.shape.hashing), packed.statement())
@@ -116,22 +116,39 @@ impl Held {
         place.map_or(Statement::NO_DEBT, |place| self.at(place).1)
     }
 
-    /// Replaces the statement at a place if it stays there, which is found with no search. False if it would not.
-    #[inline]
-    pub fn replace(&mut self, place: Place, statement: &Statement) -> bool {
-        let ((bucket, old), dims) = (self.at(place), self.shape.dims);
-        let stays =
-            class_of(statement) == Some(place.class) && numbers_in(statement, dims) == numbers_in(&old, dims);
+    /// Replaces the `old` statement at a place if it stays there, which is found with no search. False if it would not.
+    #[inline(always)]
+    pub fn replace(&mut self, place: Place, (bucket, old): (Bucket, &Statement), new: &Statement) -> bool {
+        let dims = self.shape.dims;
+        let stays = class_of(new) == Some(place.class) && numbers_in(new, dims) == numbers_in(old, dims);
         if stays {
-            self.classes[usize::from(place.class)][place.slot as usize] = Packed::new(bucket, statement);
+            self.classes[usize::from(place.class)][place.slot as usize] = Packed::new(bucket, new);
         }
         stays
+    }
+
+    /// Gives the statement about a bucket its id.
+    pub fn fill(&mut self, bucket: Bucket, filled: &Statement) {
+        if let Some(place) = self.place(bucket) {
+            self.replace(place, (bucket, &self.at(place).1), filled);
+        }
+    }
+
+    /// Has the processor fetch what it takes to move these buckets. The last of a class fills each slot that they leave.
+    fn prefetch_moves(&self, buckets: impl Iterator<Item = Bucket> + Clone) {
+        buckets.clone().for_each(|bucket| self.places.prefetch(bucket));
+        self.classes.iter().for_each(|cells| prefetch_index(cells, cells.len().saturating_sub(1)));
+        let mut leaving = [0; CLASSES];
+        buckets.filter_map(|bucket| self.place(bucket)).for_each(|it| leaving[usize::from(it.class)] += 1);
+        for (cells, count) in self.classes.iter().zip(leaving) {
+            cells.iter().rev().take(count).for_each(|it| self.places.prefetch(it.bucket(self.shape.hashing)));
+        }
     }
 
     /// Makes some of these changes, in turn.
     pub fn set_some(&mut self, changes: &[(Bucket, Statement)], some: &[usize]) -> Result<(), WireError> {
         some.chunks(BATCH).try_for_each(|batch| {
-            batch.iter().for_each(|at| self.places.prefetch(changes[*at].0));
+            self.prefetch_moves(batch.iter().map(|at| changes[*at].0));
             batch.iter().try_for_each(|at| self.set(changes[*at].0, &changes[*at].1))
         })?;
         while self.len_of(WITHDRAWN) > MOST_WITHDRAWN.min(self.count() - self.len_of(WITHDRAWN)) {
@@ -169,13 +186,13 @@ impl Held {
             let (cells, slot) = (&mut self.classes[usize::from(place.class)], place.slot as usize);
             self.numbers -= numbers_in(&cells.swap_remove(slot).statement(), dims);
             cells.get(slot).inspect(|moved| self.places.insert(moved.bucket(hashing), place.bits()));
-            // That one will soon be moved too.
-            cells.iter().nth_back(4).inspect(|next| self.places.prefetch(next.bucket(hashing)));
             if class.is_none() {
                 self.places.remove(bucket);
             }
-            if cells.capacity() > cells.len() + 2 * spare(cells.len()) {
-                cells.shrink_to(cells.len() + spare(cells.len()));
+            if cells.capacity() > 8 + cells.len() * 3 / 2 {
+                // An allocator may keep a block that is only told to shrink.
+                let old = std::mem::replace(cells, Vec::with_capacity(room(cells.len())));
+                cells.extend(old);
             }
         }
         if let Some(class) = class {
@@ -183,7 +200,7 @@ impl Held {
             let slot = cells.len().try_into().map_err(|_| TOO_MANY)?;
             self.places.insert(bucket, Place { class, slot }.bits());
             if cells.len() == cells.capacity() {
-                cells.reserve_exact(spare(cells.len()));
+                cells.reserve_exact(room(cells.len()) - cells.len());
             }
             cells.push(Packed::new(bucket, statement));
         }
@@ -191,12 +208,12 @@ impl Held {
     }
 }
 
-/// The room that a class of this size keeps for more. Thousands of streams have all of theirs at once.
-fn spare(len: usize) -> usize {
-    4 + len / 8
+/// The room that a class of this size gets. Thousands of streams have all of theirs at once.
+fn room(len: usize) -> usize {
+    room_for::<Packed>(4 + len + len / 16)
 }
 
-#[inline]
+#[inline(always)]
 fn class_of(statement: &Statement) -> Option<u8> {
     Some(match statement {
         Statement::Owes { key: None, floor: 0 } => return None,
@@ -212,7 +229,7 @@ fn class_of(statement: &Statement) -> Option<u8> {
     })
 }
 
-#[inline]
+#[inline(always)]
 fn numbers_in(statement: &Statement, dims: usize) -> usize {
     4 + if let Statement::Pushes(rows) = statement { rows.ids(dims).len() * (1 + dims) } else { 0 }
 }

@@ -8,6 +8,8 @@
 
 mod abridged;
 mod arithmetic;
+mod bucket_list;
+mod chances;
 mod coder;
 mod frames;
 mod held;
@@ -23,7 +25,8 @@ mod window;
 mod withheld;
 
 pub(crate) use self::abridged::Abridged;
-use self::coder::{Chances, Coder};
+use self::chances::Chances;
+use self::coder::Coder;
 use self::frames::Frames;
 use self::requests::Requests;
 use self::room::Room;
@@ -141,7 +144,8 @@ impl LeaderCodec {
         let End { frames, frame_chances, .. } = &mut self.end;
         let blank = Frame::Update(Update::default());
         let memory = self.room.for_frame(bytes.len(), frames.held());
-        let read = |coder: &mut Coder<'_>| coder.within(memory, |it| frames.with_ids(it, &blank, |_| None));
+        let read =
+            |coder: &mut Coder<'_, _>| coder.within(memory, |it| frames.with_ids(it, &blank, |_| None));
         let ((frame, ids), taken) = Coder::read(frame_chances, bytes, read)?;
         self.room.note_frame(&frame, taken);
         Ok(self.guesser.begin(frame, ids).map(|(frame, ids)| frames.fill(frame, ids)))

@@ -5,7 +5,9 @@
 
 use safezone_rules::GroupKey;
 
-use super::coder::{Coder, LONG_LIST, OUT_OF_RANGE, Topic};
+use super::arithmetic::Way;
+use super::chances::Topic;
+use super::coder::{Coder, LONG_LIST, OUT_OF_RANGE};
 use crate::wire::WireError;
 use crate::wire::bits::digits;
 
@@ -16,7 +18,7 @@ const PACKED: &[u8] = &[0xc0];
 
 /// The keys, or `None` for each text that is no key.
 fn texts(
-    coder: &mut Coder<'_>,
+    coder: &mut Coder<'_, impl Way>,
     last: &mut Vec<u8>,
     texts: &[&[u8]],
 ) -> Result<Vec<Option<GroupKey>>, WireError> {
@@ -28,7 +30,7 @@ fn texts(
 
 /// Names that are never packed.
 pub fn plain(
-    coder: &mut Coder<'_>,
+    coder: &mut Coder<'_, impl Way>,
     last: &mut Vec<u8>,
     keys: &[GroupKey],
 ) -> Result<Vec<GroupKey>, WireError> {
@@ -37,7 +39,11 @@ pub fn plain(
 }
 
 /// Names that are packed if they are many and in order, unless that would take more bytes.
-pub fn any(coder: &mut Coder<'_>, last: &mut Vec<u8>, keys: &[GroupKey]) -> Result<Vec<GroupKey>, WireError> {
+pub fn any(
+    coder: &mut Coder<'_, impl Way>,
+    last: &mut Vec<u8>,
+    keys: &[GroupKey],
+) -> Result<Vec<GroupKey>, WireError> {
     let packs = keys.len() >= LONG_LIST && keys.is_sorted() && pack_well(keys);
     let given = if packs { vec![PACKED] } else { keys.iter().map(GroupKey::as_bytes).collect() };
     match texts(coder, last, &given)? {
@@ -68,7 +74,11 @@ fn pack_well(keys: &[GroupKey]) -> bool {
     wasted_bits <= 8.0 * keys.len() as f64
 }
 
-fn packed(coder: &mut Coder<'_>, last: &mut Vec<u8>, keys: &[GroupKey]) -> Result<Vec<GroupKey>, WireError> {
+fn packed(
+    coder: &mut Coder<'_, impl Way>,
+    last: &mut Vec<u8>,
+    keys: &[GroupKey],
+) -> Result<Vec<GroupKey>, WireError> {
     coder.text(last, keys.first().map_or(&[], GroupKey::as_bytes))?;
     let alphabet = Alphabet::code(coder, middles(keys))?;
     let (mut lengths, mut name) = ([0; 3], Vec::new());
@@ -100,7 +110,7 @@ struct Alphabet {
 }
 
 impl Alphabet {
-    fn code(coder: &mut Coder<'_>, text: impl Iterator<Item = u8>) -> Result<Self, WireError> {
+    fn code(coder: &mut Coder<'_, impl Way>, text: impl Iterator<Item = u8>) -> Result<Self, WireError> {
         let (mut is_used, mut places) = ([false; 256], [0; 256]);
         text.for_each(|byte| is_used[usize::from(byte)] = true);
         let used = Vec::from_iter((0..).zip(is_used).filter(|(_, is_used)| *is_used).map(|(byte, _)| byte));
@@ -113,7 +123,7 @@ impl Alphabet {
     /// Adds a text of this length to `read`.
     fn spell(
         &self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         given: &[u8],
         length: usize,
         read: &mut Vec<u8>,
@@ -144,7 +154,7 @@ mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
 
-    use super::super::coder::Chances;
+    use super::super::chances::Chances;
     use super::{Coder, GroupKey, LONG_LIST, PACKED, WireError, any, packed, texts};
 
     fn write(keys: &Vec<GroupKey>) -> Vec<u8> {
@@ -152,7 +162,7 @@ mod tests {
     }
 
     fn read(bytes: &[u8]) -> Result<Vec<GroupKey>, WireError> {
-        let within = |coder: &mut Coder<'_>| coder.within(1 << 20, |it| any(it, &mut Vec::new(), &[]));
+        let within = |coder: &mut Coder<'_, _>| coder.within(1 << 20, |it| any(it, &mut Vec::new(), &[]));
         Coder::read(&mut Chances::default(), bytes, within).map(|(keys, _)| keys)
     }
 

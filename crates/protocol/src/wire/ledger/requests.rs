@@ -2,7 +2,10 @@
 
 use itertools::Itertools;
 
-use super::coder::{Coder, LONG_LIST, Topic};
+use super::arithmetic::Way;
+use super::bucket_list::{BucketList, Cursor};
+use super::chances::Topic;
+use super::coder::{Coder, LONG_LIST};
 use super::seal::Need;
 use super::{Shape, names};
 use crate::Tick;
@@ -19,7 +22,7 @@ pub struct Requests {
     tick: u64,
     name: Vec<u8>,
     /// The buckets that have had a directive or a query, in order.
-    pub directed: Vec<Bucket>,
+    pub directed: BucketList,
     /// Those of the last request, if that was a query.
     queried: Vec<Bucket>,
     /// What the last request told the site, for its updates and for its other frames.
@@ -32,7 +35,7 @@ impl Requests {
             shape,
             tick: 0,
             name: Vec::new(),
-            directed: Vec::new(),
+            directed: BucketList::default(),
             queried: Vec::new(),
             needs: [Need::USUAL; 2],
         }
@@ -40,7 +43,7 @@ impl Requests {
 
     pub fn code(
         &mut self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         request: &Request,
         needs: [Need; 2],
     ) -> Result<Request, WireError> {
@@ -59,7 +62,7 @@ impl Requests {
             Request::Hold(None) => (6, &blank, Tick(0), &[][..], &[][..]),
         };
         let queried = std::mem::take(&mut self.queried);
-        match coder.symbol(Topic::Kind.given([]), 3, kind) {
+        match coder.symbol::<8>(Topic::Kind.given([]), kind) {
             0 => Ok(Request::Direct(Direction {
                 tick: self.tick(coder, tick)?,
                 directives: self.directives(coder, &direction.directives)?,
@@ -87,7 +90,7 @@ impl Requests {
         }
     }
 
-    fn tick(&mut self, coder: &mut Coder<'_>, tick: Tick) -> Result<Tick, WireError> {
+    fn tick(&mut self, coder: &mut Coder<'_, impl Way>, tick: Tick) -> Result<Tick, WireError> {
         coder.after(Topic::Tick.given([]), &mut self.tick, tick.0).map(Tick)
     }
 
@@ -95,7 +98,7 @@ impl Requests {
     /// `last`, and names only the others.
     fn queried(
         &mut self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         last: &[Bucket],
         buckets: &[Bucket],
     ) -> Result<Vec<Bucket>, WireError> {
@@ -113,32 +116,30 @@ impl Requests {
     /// Most directives are about buckets that have had one before. Those are named by their places among such buckets.
     fn directives(
         &mut self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         directives: &[(Bucket, Mode)],
     ) -> Result<Vec<(Bucket, Mode)>, WireError> {
-        let (mut again, mut new, mut at) = (Vec::new(), Vec::new(), 0);
+        self.directed.prefetch(directives.len().max(coder.bytes_left()));
+        let (mut again, mut new, mut cursor) =
+            (Vec::with_capacity(directives.len()), Vec::new(), Cursor::default());
         for &(bucket, mode) in directives {
-            match seek(&self.directed, &mut at, bucket).then_some(at).and_then(|at| u32::try_from(at).ok()) {
+            match self.directed.find(&mut cursor, bucket).ok().and_then(|at| u32::try_from(at).ok()) {
                 Some(place) => again.push((place, mode)),
                 None => new.push((bucket, mode)),
             }
         }
         let mut read = with_modes(coder, 0, self.directed.len() as u64, &again)?;
-        read.iter_mut().for_each(|(place, _)| *place = self.directed[*place as usize]);
+        cursor = Cursor::default();
+        read.iter_mut().for_each(|(place, _)| *place = self.directed.at(&mut cursor, *place));
         let new = with_modes(coder, 1, self.shape.buckets(), &new)?;
-        at = 0;
-        let places = new.iter().map(|(bucket, _)| (!seek(&self.directed, &mut at, *bucket)).then_some(at));
+        cursor = Cursor::default();
+        let places =
+            new.iter().map(|&(bucket, _)| Some((bucket, self.directed.find(&mut cursor, bucket).err()?)));
         let places = places.collect::<Option<Vec<_>>>().ok_or(WireError("a bucket is named in two ways"))?;
-        let mut end = self.directed.len();
-        if end + new.len() > MAX_DIRECTED {
-            self.directed = new.iter().take(MAX_DIRECTED).map(|(bucket, _)| *bucket).collect();
+        if self.directed.len() + new.len() > MAX_DIRECTED {
+            self.directed = Vec::from_iter(new.iter().take(MAX_DIRECTED).map(|(bucket, _)| *bucket)).into();
         } else {
-            self.directed.reserve_exact(new.len());
-            self.directed.resize(end + new.len(), 0);
-            for (nth, ((bucket, _), place)) in new.iter().zip(places).enumerate().rev() {
-                self.directed.copy_within(place..end, place + nth + 1);
-                (self.directed[place + nth], end) = (*bucket, place);
-            }
+            self.directed.insert(&places);
         }
         read.extend(new);
         read.sort_by_key(|(bucket, _)| *bucket);
@@ -146,20 +147,9 @@ impl Requests {
     }
 }
 
-/// Moves `at` on to where a bucket is in a sorted list, or would be. True if it is there.
-#[inline]
-fn seek(sorted: &[Bucket], at: &mut usize, bucket: Bucket) -> bool {
-    const STRIDE: usize = 16;
-    while sorted.get(*at + STRIDE).is_some_and(|other| *other < bucket) {
-        *at += STRIDE;
-    }
-    *at += sorted[*at..].iter().take(STRIDE).filter(|other| **other < bucket).count();
-    sorted.get(*at) == Some(&bucket)
-}
-
 /// Some of the numbers below `range`, each with a mode.
 fn with_modes(
-    coder: &mut Coder<'_>,
+    coder: &mut Coder<'_, impl Way>,
     list: u32,
     range: u64,
     given: &[(u32, Mode)],
@@ -171,11 +161,8 @@ fn with_modes(
         numbers.len() >= LONG_LIST && coder.flag(Topic::Flag.given([1]), modes.clone().all_equal());
     let with_mode = |(nth, number)| {
         if nth == 0 || !is_uniform {
-            last = coder.symbol(
-                Topic::Mode.given([list, last.into()]),
-                3,
-                modes.next().unwrap_or_default() as u8,
-            );
+            last = coder
+                .symbol::<8>(Topic::Mode.given([list, last.into()]), modes.next().unwrap_or_default() as u8);
         }
         (number, Mode::ALL.get(usize::from(last)).copied().unwrap_or(Mode::Push))
     };

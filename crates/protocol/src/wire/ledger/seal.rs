@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::coder::{Coder, OUT_OF_RANGE, Topic};
+use super::arithmetic::Way;
+use super::chances::Topic;
+use super::coder::{Coder, OUT_OF_RANGE};
 use super::parity::{self, CHECK_BITS, NUMBER_BITS};
 use crate::message::ledger::{Bucket, Hashing, KeyId, Spelling};
 use crate::wire::WireError;
@@ -80,7 +82,7 @@ impl Seal {
     }
 
     #[expect(clippy::cast_possible_truncation, reason = "neither has over 64 bits")]
-    pub fn code(&self, coder: &mut Coder<'_>, ids: usize) -> Result<Self, WireError> {
+    pub fn code(&self, coder: &mut Coder<'_, impl Way>, ids: usize) -> Result<Self, WireError> {
         let each = coder.count(Topic::Key.given([3]), self.each)?;
         if !(1..=block_of(ids)).contains(&each) {
             return Err(OUT_OF_RANGE);

@@ -1,7 +1,11 @@
 //! One statement, given the one that it replaces.
 
+use smallvec::smallvec;
+
 use super::Shape;
-use super::coder::{Coder, OUT_OF_RANGE, Topic};
+use super::arithmetic::Way;
+use super::chances::Topic;
+use super::coder::{Coder, OUT_OF_RANGE};
 use crate::message::ledger::{Bucket, KeyId, Mode, Rows, Statement, Sums};
 use crate::wire::WireError;
 use crate::wire::bits::digits;
@@ -38,9 +42,10 @@ mod kind {
 }
 
 impl Cell<'_> {
+    #[inline(always)]
     pub fn code(
         self,
-        coder: &mut Coder<'_>,
+        coder: &mut Coder<'_, impl Way>,
         occasion: Occasion,
         new: &Statement,
     ) -> Result<Statement, WireError> {
@@ -57,7 +62,8 @@ impl Cell<'_> {
                 digits(count).min(2)
             });
         let context = Topic::Statement.given([self.kind(self.old).into(), occasion, size]);
-        let kind = coder.symbol(context, 3, self.kind(new));
+        let new = coder.written(|| Some(new)).unwrap_or(&Statement::NO_DEBT);
+        let kind = coder.symbol::<8>(context, self.kind(new));
         let (key, floor) = (key_of(new).unwrap_or(0), floor_of(new));
         Ok(match kind {
             kind::NO_DEBT => Statement::NO_DEBT,
@@ -74,14 +80,17 @@ impl Cell<'_> {
                 floor: self.floor(coder, kind, floor)?,
                 records: self.records(coder, records_of(new))?,
             },
+            kind::NO_ROW => Statement::Pushes(Rows::NONE),
+            kind::ONE_ROW => Statement::Pushes(self.one_row(coder, rows_of(new))?),
             // The reader may have yet to learn the old id, without which it could not put the rows in order.
-            kind::ROWS if is_queried => {
-                Statement::Pushes(Cell { old: &Statement::NO_DEBT, ..self }.rows(coder, kind, new)?)
+            _ if is_queried => {
+                Statement::Pushes(Cell { old: &Statement::NO_DEBT, ..self }.rows(coder, rows_of(new))?)
             }
-            _ => Statement::Pushes(self.rows(coder, kind, new)?),
+            _ => Statement::Pushes(self.rows(coder, rows_of(new))?),
         })
     }
 
+    #[inline(always)]
     fn kind(self, statement: &Statement) -> u8 {
         match statement {
             Statement::Owes { key: None, floor: 0 } => kind::NO_DEBT,
@@ -106,18 +115,29 @@ impl Cell<'_> {
     }
 
     /// The first sum of the first row that was pushed, which is a count of records.
+    #[inline(always)]
     fn old_count(self) -> Option<u128> {
         Some(self.old_rows().first_sum()?.unsigned_abs())
     }
 
     /// An id, which costs its bits only if the old statement lacks it, and whether that has it.
+    #[inline(always)]
+    fn key(self, coder: &mut Coder<'_, impl Way>, key: KeyId, is_alone: bool) -> (KeyId, bool) {
+        let mut ids = self.old_rows().ids(self.shape.dims);
+        if let Some(old) = key_of(self.old).or_else(|| ids.next())
+            && coder.flag(Topic::Key.given([0]), key == old)
+        {
+            return (old, true);
+        }
+        self.other_key(coder, key, is_alone)
+    }
+
+    /// One that is not the old statement's first.
     #[expect(clippy::cast_possible_truncation, reason = "it has fewer bits than an id")]
-    fn key(self, coder: &mut Coder<'_>, key: KeyId, is_alone: bool) -> (KeyId, bool) {
-        let known = key_of(self.old).into_iter().chain(self.old_rows().ids(self.shape.dims));
-        for (at, old) in known.enumerate() {
-            if coder.flag(Topic::Key.given([u32::from(at > 0)]), key == old) {
-                return (old, true);
-            }
+    fn other_key(self, coder: &mut Coder<'_, impl Way>, key: KeyId, is_alone: bool) -> (KeyId, bool) {
+        let mut others = self.old_rows().ids(self.shape.dims).skip(1);
+        if let Some(old) = others.find(|old| coder.flag(Topic::Key.given([1]), key == *old)) {
+            return (old, true);
         }
         let hashing = self.shape.hashing;
         let (first, last) = hashing.ids(self.bucket).into_inner();
@@ -129,9 +149,9 @@ impl Cell<'_> {
     }
 
     /// A floor is nearly always on a rung, and near the old one or in proportion to the old count.
-    fn floor(self, coder: &mut Coder<'_>, kind: u8, floor: i64) -> Result<i64, WireError> {
+    fn floor(self, coder: &mut Coder<'_, impl Way>, kind: u8, floor: i64) -> Result<i64, WireError> {
         let context = Topic::Floor.given([0, 0]);
-        if !coder.flag(context.part(3), from_rung(rung(floor)) == Some(floor)) {
+        if !coder.flag(context.aside(), from_rung(rung(floor)) == Some(floor)) {
             return coder.signed(context, 0, floor.into()).try_into().map_err(|_| OUT_OF_RANGE);
         }
         let from = rung(self.old_floor());
@@ -144,52 +164,70 @@ impl Cell<'_> {
         i32::try_from(change).ok().and_then(|change| from_rung(from.checked_add(change)?)).ok_or(OUT_OF_RANGE)
     }
 
-    fn records(self, coder: &mut Coder<'_>, records: u64) -> Result<u64, WireError> {
+    fn records(self, coder: &mut Coder<'_, impl Way>, records: u64) -> Result<u64, WireError> {
         let old = self.old_count().map_or(records_of(self.old).into(), |count| count / 3 * 2);
         let context = Topic::Records.given([self.old_count().is_some().into(), digits(old).min(12)]);
         let change = coder.signed(context, digits(old) / 2, i128::from(records).wrapping_sub_unsigned(old));
         change.wrapping_add_unsigned(old).try_into().map_err(|_| OUT_OF_RANGE)
     }
 
-    fn rows(self, coder: &mut Coder<'_>, kind: u8, new: &Statement) -> Result<Rows, WireError> {
+    fn rows(self, coder: &mut Coder<'_, impl Way>, given: &Rows) -> Result<Rows, WireError> {
         let dims = self.shape.dims;
-        let mut given = rows_of(new).iter(dims);
-        let count = match kind {
-            kind::NO_ROW => return Ok(Rows::default()),
-            kind::ONE_ROW => {
-                return self.row(coder, given.next(), true).map(|(key, sums)| Rows::one(key, &sums));
-            }
-            _ => coder.count(Topic::Key.given([2]), given.len())?,
+        let count = coder.count(Topic::Key.given([2]), given.ids(dims).len())?;
+        let row = |nth| {
+            let mut sums = smallvec![0; dims];
+            Ok((self.row(coder, (given, nth), false, &mut sums)?, sums))
         };
-        let rows: Vec<_> =
-            (0..count).map(|_| self.row(coder, given.next(), false)).collect::<Result<_, _>>()?;
+        let rows: Vec<(KeyId, Sums)> = (0..count).map(row).collect::<Result<_, _>>()?;
         if !rows.is_sorted_by(|(before, _), (after, _)| before < after) {
             return Err(WireError("a bucket's rows are out of order"));
         }
         Ok(rows.into_iter().collect())
     }
 
-    #[inline]
+    /// Most rules have two sums, and it pays to compile that case by itself.
+    #[inline(always)]
+    fn one_row(self, coder: &mut Coder<'_, impl Way>, given: &Rows) -> Result<Rows, WireError> {
+        if self.shape.dims != 2 {
+            return self.one_row_of_any(coder, given);
+        }
+        let mut sums = [0; 2];
+        Ok(Rows::one(self.row(coder, (given, 0), true, &mut sums)?, &sums))
+    }
+
+    #[inline(never)]
+    fn one_row_of_any(self, coder: &mut Coder<'_, impl Way>, given: &Rows) -> Result<Rows, WireError> {
+        let mut sums: Sums = smallvec![0; self.shape.dims];
+        Ok(Rows::one(self.row(coder, (given, 0), true, &mut sums)?, &sums))
+    }
+
+    /// The nth of some rows. It gives the id, and fills in the sums.
+    #[inline(always)]
     fn row(
         self,
-        coder: &mut Coder<'_>,
-        given: Option<(KeyId, Sums)>,
+        coder: &mut Coder<'_, impl Way>,
+        (given, nth): (&Rows, usize),
         is_alone: bool,
-    ) -> Result<(KeyId, Sums), WireError> {
-        let dims = self.shape.dims;
+        sums: &mut [i128],
+    ) -> Result<KeyId, WireError> {
+        let dims = sums.len();
         // Each row is compared with every old one, which is paid for as if it took memory.
         coder.spend(size_of::<i128>() * (8 + 2 * dims + self.old_rows().ids(dims).len()))?;
-        let (key, sums) = given.unwrap_or_default();
+        let given = coder.written(|| given.iter(dims).nth(nth));
+        let (key, given) = given.as_ref().map_or((0, &[][..]), |(key, sums)| (*key, sums));
         let (key, is_old) = self.key(coder, key, is_alone);
-        let sums = match self.old_rows().get(key, dims).filter(|_| is_old) {
-            Some(old) => changed_sums(coder, &old, &sums),
-            None => self.sums(coder, &sums),
-        };
-        Ok((key, sums))
+        if let Some(nth) = self.old_rows().ids(dims).position(|id| is_old && id == key) {
+            self.old_rows().merge_sums(nth, sums, |_, old| old);
+            change_sums(coder, given, sums);
+        } else {
+            self.new_sums(coder, given, sums);
+        }
+        Ok(key)
     }
 
     /// Sums with none before them. Old floors hint at their size, and the first of them at the others.
-    fn sums(self, coder: &mut Coder<'_>, sums: &[i128]) -> Sums {
+    #[inline(always)]
+    fn new_sums(self, coder: &mut Coder<'_, impl Way>, given: &[i128], sums: &mut [i128]) {
         let floor = self.old_floor();
         // Such a floor is about the number of bad records, which any of the other sums may be.
         let (hint, shows_bad) = match self.old {
@@ -199,9 +237,8 @@ impl Cell<'_> {
         };
         let (weight, records) =
             (digits(floor.unsigned_abs().into()), i128::from(records_of(self.old)) * 3 / 2);
-        let mut read = Sums::new();
-        for (dim, at) in (0..).zip(0..self.shape.dims) {
-            let size = digits(read.first().unwrap_or(&records).unsigned_abs());
+        for (dim, at) in (0..).zip(0..sums.len()) {
+            let size = digits(if at == 0 { records } else { sums[0] }.unsigned_abs());
             let (expected, width, circumstance) = match dim {
                 0 if hint == 0 => (records, size.saturating_sub(4), size.min(6)),
                 0 => (0, weight + 2 * u32::from(weight > 0), weight.min(4)),
@@ -211,30 +248,40 @@ impl Cell<'_> {
                 _ => (0, size.saturating_sub(10), size.min(10)),
             };
             let context = Topic::Sum.given([DIMS_TOLD_APART.min(dim), hint, circumstance]);
-            let error = sums.get(at).copied().unwrap_or(0).wrapping_sub(expected);
-            read.push(expected.wrapping_add(coder.signed(context, width, error)));
+            let error = given.get(at).copied().unwrap_or(0).wrapping_sub(expected);
+            sums[at] = expected.wrapping_add(coder.signed(context, width, error));
         }
-        read
     }
 }
 
-/// Sums after earlier ones. The others are expected to keep their proportion to the first.
-fn changed_sums(coder: &mut Coder<'_>, old: &[i128], new: &[i128]) -> Sums {
-    let mut read = Sums::new();
-    for ((dim, at), &before) in (0..).zip(0..).zip(old) {
-        let counted = read.first().map(|count| count.wrapping_sub(old[0]));
-        let in_proportion = counted.filter(|_| before != 0).and_then(|counted| {
-            let twice = counted.checked_mul(before)?.checked_mul(2)?.checked_div(old[0])?;
-            Some(twice - twice / 2)
-        });
-        let expected = before.wrapping_add(in_proportion.unwrap_or(0));
-        let width = digits(before.unsigned_abs());
-        let trend = counted.map_or(0, |counted| u32::from(counted < 0) + 2 * u32::from(counted > 0));
+/// Replaces earlier sums. The others are expected to keep their proportion to the first.
+#[inline(always)]
+fn change_sums(coder: &mut Coder<'_, impl Way>, given: &[i128], sums: &mut [i128]) {
+    let (count, mut counted) = (sums.first().copied().unwrap_or(0), 0_i128);
+    for ((dim, at), sum) in (0..).zip(0..).zip(sums) {
+        let expected = sum.wrapping_add(if at == 0 { 0 } else { in_proportion(counted, *sum, count) });
+        let width = digits(sum.unsigned_abs());
+        let trend = u32::from(counted < 0) + 2 * u32::from(counted > 0);
         let context = Topic::Change.given([DIMS_TOLD_APART.min(dim), width.min(20), trend]);
-        let error = new.get(at).copied().unwrap_or(0).wrapping_sub(expected);
-        read.push(expected.wrapping_add(coder.signed(context, (width / 2).saturating_sub(3), error)));
+        let error = given.get(at).copied().unwrap_or(0).wrapping_sub(expected);
+        *sum = expected.wrapping_add(coder.signed(context, (width / 2).saturating_sub(3), error));
+        if at == 0 {
+            counted = sum.wrapping_sub(count);
+        }
     }
-    read
+}
+
+/// `change * part / whole` to the nearest whole number, or 0 if it cannot be worked out.
+#[inline(always)]
+fn in_proportion(change: i128, part: i128, whole: i128) -> i128 {
+    // Small numbers are several times as quick.
+    let twice = match (i16::try_from(change), i32::try_from(part), i32::try_from(whole)) {
+        (Ok(change), Ok(part), Ok(whole)) => {
+            (2 * i64::from(change) * i64::from(part)).checked_div(whole.into()).map(i128::from)
+        }
+        _ => change.checked_mul(part).and_then(|it| it.checked_mul(2)?.checked_div(whole)),
+    };
+    twice.map_or(0, |twice| twice - twice / 2)
 }
 
 /// Gives a statement about one key, which has the id `blank`, another.

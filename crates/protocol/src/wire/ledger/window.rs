@@ -1,6 +1,8 @@
 //! What a frame's sums are made of, given the same for the frame before.
 
-use super::coder::{Coder, Topic};
+use super::arithmetic::Way;
+use super::chances::Topic;
+use super::coder::Coder;
 use crate::message::ledger::Window;
 use crate::sums::gaps::size_codes;
 use crate::wire::WireError;
@@ -24,7 +26,12 @@ impl Windows {
         gaps_of(&self.gap_bytes).unwrap_or_default()
     }
 
-    pub fn code(&mut self, coder: &mut Coder<'_>, kind: u32, window: &Window) -> Result<Window, WireError> {
+    pub fn code(
+        &mut self,
+        coder: &mut Coder<'_, impl Way>,
+        kind: u32,
+        window: &Window,
+    ) -> Result<Window, WireError> {
         let Span { first, last } = window.span.unwrap_or(Span { first: 0, last: 0 });
         let span = if coder.flag(Topic::Span.given([0, 0]), window.span.is_some()) {
             Some(Span {
@@ -49,7 +56,7 @@ impl Windows {
     }
 
     /// The keys that have left the set are told by their places in it, and those that have joined by their hashes.
-    fn unwatched(&self, coder: &mut Coder<'_>, keys: &KeySet) -> Result<KeySet, WireError> {
+    fn unwatched(&self, coder: &mut Coder<'_, impl Way>, keys: &KeySet) -> Result<KeySet, WireError> {
         if coder.flag(Topic::Span.given([6, 0]), keys.hashes().is_none()) {
             return Ok(KeySet::ALL);
         }
