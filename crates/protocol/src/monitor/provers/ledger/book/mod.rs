@@ -15,7 +15,7 @@ use fixedbitset::FixedBitSet;
 use prefetch_index::prefetch_index;
 
 pub(super) use self::shard::Marks;
-use self::shard::{Account, BATCH, BucketEntry, Judged, Shard, Speaker};
+use self::shard::{Account, BATCH, BucketEntry, Judged, Shard, Speaker, prefetch_tallies};
 use self::site_set::SiteSet;
 use self::totals::Shift;
 use super::panel::{Panel, SiteRole};
@@ -28,6 +28,9 @@ const SHARD_BITS: u32 = 4;
 
 /// To look at so many buckets is worth waking a worker for.
 const JOB_BUCKETS: usize = 256;
+
+/// Fewer statements are not worth the workers, and are entered in batches that go across the shards.
+const SHARDED_STATEMENTS: usize = 2_000;
 
 /// A site, whether it pushes every key, and its new statements.
 pub(super) type Restatement<'a> = (SiteId, bool, &'a [(Bucket, Statement)]);
@@ -48,6 +51,11 @@ pub(crate) struct Book {
     pub(super) workers: Workers,
 }
 
+#[inline]
+fn shard_of(hashing: Hashing, bucket: Bucket) -> usize {
+    (hashing.ids(bucket).start() >> (KeyId::BITS - SHARD_BITS)) as usize
+}
+
 /// Reading it.
 impl Book {
     pub fn new(hashing: Hashing, dims: usize) -> Self {
@@ -57,12 +65,19 @@ impl Book {
 
     #[inline]
     fn shard_of(&self, bucket: Bucket) -> usize {
-        (self.hashing.ids(bucket).start() >> (KeyId::BITS - SHARD_BITS)) as usize
+        shard_of(self.hashing, bucket)
     }
 
     #[inline]
     fn entry(&self, bucket: Bucket) -> Option<&BucketEntry> {
         self.shards[self.shard_of(bucket)].entry(bucket)
+    }
+
+    /// Those of up to a batch of buckets. The searches for them overlap.
+    #[inline]
+    fn entries_of(&self, batch: &[Bucket]) -> [Option<&BucketEntry>; BATCH] {
+        batch.iter().for_each(|bucket| self.shards[self.shard_of(*bucket)].prefetch_place(*bucket));
+        std::array::from_fn(|nth| self.entry(*batch.get(nth)?))
     }
 
     fn entries(&self) -> impl Iterator<Item = &BucketEntry> {
@@ -81,11 +96,9 @@ impl Book {
     ) -> impl Iterator<Item = T> {
         let batches = std::iter::from_fn(move || {
             let batch = Vec::from_iter(items.by_ref().take(BATCH));
-            for some in Vec::from_iter(batch.iter().map(&bucket))
-                .chunk_by(|a, b| self.shard_of(*a) == self.shard_of(*b))
-            {
-                self.shards[self.shard_of(some[0])].prefetch(some);
-            }
+            prefetch_tallies(
+                self.entries_of(&Vec::from_iter(batch.iter().map(&bucket))).into_iter().flatten(),
+            );
             (!batch.is_empty()).then_some(batch)
         });
         batches.flatten()
@@ -104,7 +117,7 @@ impl Book {
 
     /// The buckets that some site has something to say of.
     pub fn buckets(&self) -> impl Iterator<Item = Bucket> {
-        self.entries().filter_map(|entry| entry.bucket)
+        self.entries().filter_map(BucketEntry::bucket)
     }
 
     /// A site's statement, if it has a floor or a row.
@@ -133,18 +146,18 @@ impl Book {
     /// The sites that push rows of a bucket, although they do not push every key. They are in order.
     pub fn row_pushers(&self, bucket: Bucket) -> impl Iterator<Item = SiteId> {
         let entry = self.entry(bucket).into_iter();
-        entry.flat_map(|entry| entry.holders.iter().filter(|site| entry.pushers.contains(*site)))
+        entry.flat_map(|entry| entry.holders.iter().filter(|site| entry.pushers().contains(*site)))
     }
 
     /// Adds those to a set.
     pub fn add_row_pushers(&self, bucket: Bucket, all: &mut FixedBitSet) {
-        self.entry(bucket).inspect(|entry| entry.holders.add_shared(&entry.pushers, all));
+        self.entry(bucket).inspect(|entry| entry.holders.add_shared(entry.pushers(), all));
     }
 
     /// Says of any site whether it pushes a bucket, although it does not push every key.
     pub fn pushers(&self, bucket: Bucket) -> impl Fn(SiteId) -> bool {
         let entry = self.entry(bucket);
-        move |site| entry.is_some_and(|entry| entry.pushers.contains(site))
+        move |site| entry.is_some_and(|entry| entry.pushers().contains(site))
     }
 
     /// Those of some sites that push all of these buckets.
@@ -155,7 +168,7 @@ impl Book {
             if left.is_clear() {
                 break;
             }
-            self.entry(*bucket).map_or(&nobody, |entry| &entry.pushers).narrow(&mut left);
+            self.entry(*bucket).map_or(&nobody, BucketEntry::pushers).narrow(&mut left);
         }
         left
     }
@@ -177,13 +190,12 @@ impl Book {
     /// Those of some buckets for which it does not.
     pub fn unfollowed(&self, buckets: &[Bucket], site: SiteId, mode: Mode) -> impl Iterator<Item = Bucket> {
         buckets.chunks(BATCH).flat_map(move |batch| {
-            batch.iter().for_each(|bucket| self.shards[self.shard_of(*bucket)].prefetch_place(*bucket));
-            let pushers: [_; BATCH] = std::array::from_fn(|nth| {
-                let pushers = &self.entry(*batch.get(nth)?)?.pushers;
-                prefetch_index(std::slice::from_ref(pushers), 0);
-                Some(pushers)
-            });
-            let pushes = pushers.map(|it| it.is_some_and(|it| it.contains(site)));
+            let entries = self.entries_of(batch);
+            let some = || entries.iter().flatten();
+            some().for_each(|entry| prefetch_index(std::slice::from_ref(*entry), 0));
+            some().for_each(|entry| prefetch_index(std::slice::from_ref(entry.pushers()), 0));
+            some().for_each(|entry| entry.pushers().prefetch(site));
+            let pushes = entries.map(|it| it.is_some_and(|it| it.pushers().contains(site)));
             let all = batch.iter().copied().zip(pushes);
             all.filter(move |(it, pushes)| !self.is_mode(mode, *pushes, *it, site)).map(|(it, _)| it)
         })
@@ -248,13 +260,13 @@ impl Book {
     #[inline]
     fn tally_of(&self, entry: &BucketEntry) -> Tally {
         let (selective, count, share) = self.panel.selective();
-        let with_floors = count - entry.pushers.count_among(selective);
+        let with_floors = count - entry.pushers().count_among(selective);
         Tally {
             keys: entry.totals.keys(self.dims),
-            unnamed_debt: entry.totals.unnamed_debt,
-            has_pushers: !entry.pushers.is_empty(),
+            unnamed_debt: entry.totals.unnamed_debt(),
+            has_pushers: !entry.pushers().is_empty(),
             with_floors,
-            given_away: (share - entry.totals.unused_share).min(self.panel.most_share_of(with_floors)),
+            given_away: (share - entry.totals.unused_share()).min(self.panel.most_share_of(with_floors)),
             dims: self.dims,
         }
     }
@@ -269,18 +281,27 @@ impl Book {
 
     /// The same for many sites at once.
     pub(super) fn state_all(&mut self, all: &[Restatement<'_>]) {
-        let workers = self.workers.for_statements(all.iter().map(|(.., changes)| changes.len()).sum());
-        let by_shard = workers.map(all.to_vec(), |(site, pushes_all, changes)| {
-            let speaker = Speaker { site, pushes_all, role: self.panel.role_of(site) };
-            let parts = changes.chunk_by(|a, b| self.shard_of(a.0) == self.shard_of(b.0));
-            Vec::from_iter(parts.map(|part| (self.shard_of(part[0].0), (speaker, part))))
+        let (count, hashing) = (all.iter().map(|(.., changes)| changes.len()).sum::<usize>(), self.hashing);
+        let speakers = all.iter().map(|&(site, pushes_all, changes)| {
+            (Speaker { site, pushes_all, role: self.panel.role_of(site) }, changes)
         });
-        let mut parts = [const { Vec::new() }; 1 << SHARD_BITS];
-        by_shard.into_iter().flatten().for_each(|(shard, part)| parts[shard].push(part));
-        let jobs = self.shards.iter_mut().zip(parts).filter(|(_, parts)| !parts.is_empty());
-        workers.map(jobs.collect(), |(shard, parts)| {
-            parts.into_iter().for_each(|(speaker, part)| shard.state(speaker, part));
-        });
+        if count < SHARDED_STATEMENTS {
+            let all = speakers.flat_map(|(speaker, some)| some.iter().map(move |it| (speaker, it)));
+            shard::state(&mut self.shards, all.map(|(speaker, it)| (shard_of(hashing, it.0), speaker, it)));
+        } else {
+            let by_shard = self.workers.map(speakers.collect(), |(speaker, changes)| {
+                let parts = changes.chunk_by(|a, b| shard_of(hashing, a.0) == shard_of(hashing, b.0));
+                Vec::from_iter(parts.map(|part| (shard_of(hashing, part[0].0), (speaker, part))))
+            });
+            let mut parts = [const { Vec::new() }; 1 << SHARD_BITS];
+            by_shard.into_iter().flatten().for_each(|(shard, part)| parts[shard].push(part));
+            let jobs = self.shards.chunks_mut(1).zip(parts).filter(|(_, parts)| !parts.is_empty());
+            self.workers.map(jobs.collect(), |(shard, parts)| {
+                let all =
+                    parts.into_iter().flat_map(|(speaker, part)| part.iter().map(move |it| (0, speaker, it)));
+                shard::state(shard, all);
+            });
+        }
         all.iter().filter(|(.., changes)| !changes.is_empty()).for_each(|(site, ..)| self.note_held(*site));
     }
 

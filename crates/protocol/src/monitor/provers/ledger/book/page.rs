@@ -25,7 +25,7 @@ impl Page {
     }
 
     /// Gives the one that was there.
-    #[inline]
+    #[inline(always)]
     pub fn replace(&mut self, hashing: Hashing, bucket: Bucket, new: Option<&Statement>) -> Option<Packed> {
         match new {
             Some(new) => self.0.insert(Packed::new(bucket, new), |it| it.bucket(hashing)),

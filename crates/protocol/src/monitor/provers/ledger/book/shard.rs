@@ -4,6 +4,7 @@ use std::slice::from_ref;
 
 use fixedbitset::FixedBitSet;
 use prefetch_index::prefetch_index;
+use smallvec::SmallVec;
 
 use super::super::panel::SiteRole;
 use super::page::Page;
@@ -12,8 +13,10 @@ use super::totals::{Shift, Totals};
 use crate::SiteId;
 use crate::message::ledger::{Bucket, Hashing, Mode, Places, Rows, Statement};
 
+type Change = (Bucket, Statement);
+
 /// So many changes go through each stage together. Their cache misses then overlap.
-pub(super) const BATCH: usize = 32;
+pub(super) const BATCH: usize = 64;
 
 /// What a site states that is among a bucket's pushers, and not among its holders.
 static NO_ROWS: Statement = Statement::Pushes(Rows::NONE);
@@ -27,39 +30,40 @@ pub(crate) struct Marks {
     pub is_pushed: bool,
 }
 
-/// What the sites state about one bucket, other than what they state without a word.
+/// What the sites state about one bucket, other than what they state without a word. It is one line of the cache.
 #[derive(Clone, Debug, Default)]
-#[repr(C, align(64))]
+#[repr(align(64))]
 pub(super) struct BucketEntry {
     /// With none, its place is free.
-    pub bucket: Option<Bucket>,
+    heading: Option<(Bucket, Marks)>,
     pub totals: Totals,
     /// The sites that have a floor or a row for it.
     pub holders: SiteSet,
-    /// The sites that push it, although they do not push every key. Most have no records for it, and take only this bit.
-    pub pushers: SiteSet,
-    pub marks: Marks,
 }
 
+const _: () = assert!(size_of::<BucketEntry>() == 64);
+
 impl BucketEntry {
-    #[inline]
-    fn prefetch(&self) {
-        prefetch_index(from_ref(&self.bucket), 0);
-        prefetch_index(from_ref(&self.totals.unused_share), 0);
-        prefetch_index(from_ref(&self.marks), 0);
+    pub fn bucket(&self) -> Option<Bucket> {
+        self.heading.map(|(bucket, _)| bucket)
     }
 
-    /// Has the processor fetch what it points to, as far as that concerns a site.
+    /// The sites that push it, although they do not push every key.
     #[inline]
-    fn prefetch_parts(&self, site: SiteId) {
-        self.holders.prefetch(site);
-        self.pushers.prefetch(site);
-        self.totals.prefetch();
+    pub fn pushers(&self) -> &SiteSet {
+        self.totals.pushers()
     }
 
     fn is_blank(&self) -> bool {
-        self.totals.ids().next().is_none() && self.holders.is_empty() && self.pushers.is_empty()
+        self.holders.is_empty() && self.pushers().is_empty()
     }
+}
+
+/// Has the processor fetch what the tallies of some entries will read.
+pub(super) fn prefetch_tallies<'a>(entries: impl Iterator<Item = &'a BucketEntry> + Clone) {
+    entries.clone().for_each(|entry| prefetch_index(from_ref(entry), 0));
+    entries.clone().for_each(|entry| entry.totals.prefetch());
+    entries.for_each(|entry| entry.pushers().prefetch(SiteId(0)));
 }
 
 /// All that one site has stated.
@@ -120,14 +124,6 @@ impl Shard {
         Some(&self.entries[self.places.get(bucket)? as usize])
     }
 
-    /// Has the processor fetch what the tallies of some buckets will read.
-    pub fn prefetch(&self, buckets: &[Bucket]) {
-        let entries = || buckets.iter().filter_map(|bucket| self.entry(*bucket));
-        buckets.iter().for_each(|bucket| self.places.prefetch(*bucket));
-        entries().for_each(BucketEntry::prefetch);
-        entries().for_each(|entry| entry.prefetch_parts(SiteId(0)));
-    }
-
     #[inline]
     pub fn prefetch_place(&self, bucket: Bucket) {
         self.places.prefetch(bucket);
@@ -141,8 +137,8 @@ impl Shard {
     pub fn bare(&self, site: SiteId) -> impl Iterator<Item = Bucket> {
         let entries = self.pushed.ones().map(|place| &self.entries[place]);
         entries
-            .filter(move |it| it.pushers.contains(site) && !it.holders.contains(site))
-            .filter_map(|it| it.bucket)
+            .filter(move |it| it.pushers().contains(site) && !it.holders.contains(site))
+            .filter_map(BucketEntry::bucket)
     }
 
     pub fn account(&self, site: SiteId) -> Option<&Account> {
@@ -153,41 +149,69 @@ impl Shard {
         self.places.len()
     }
 
-    /// Replaces some of a site's statements.
-    pub fn state(&mut self, Speaker { site, pushes_all, role }: Speaker, changes: &[(Bucket, Statement)]) {
-        self.accounts.resize_with(self.accounts.len().max(site.index() + 1), Account::default);
-        let (hashing, mut places) = (self.hashing, [0; BATCH]);
-        for batch in changes.chunks(BATCH) {
-            batch.iter().for_each(|(bucket, _)| self.accounts[site.index()].cells.prefetch(*bucket));
-            self.change_each(site, batch, &mut places);
-            let Account { cells, before_firing, has_pushed, digest } = &mut self.accounts[site.index()];
-            for ((bucket, new), place) in batch.iter().zip(&places) {
-                let old = cells.replace(hashing, *bucket, as_cell(new));
-                let (entry, old) = (&mut self.entries[*place], old.map(|old| old.statement()));
-                as_cell(new).inspect(|new| entry.totals.shift(new, Shift::made(role), self.dims));
-                old.as_ref().inspect(|old| entry.totals.shift(old, Shift::withdrawn(role), self.dims));
-                let no_rows = || entry.pushers.contains(site).then_some(&NO_ROWS);
-                let withdrawn =
-                    old.as_ref().or_else(no_rows).map_or(0, |old| old.digest(*bucket, pushes_all));
-                *digest = digest.wrapping_sub(withdrawn).wrapping_add(new.digest(*bucket, pushes_all));
-                if old.is_some() != as_cell(new).is_some() {
-                    entry.holders.set(site, old.is_none());
-                }
-                let is_pusher = !pushes_all && new.mode() == Mode::Push;
-                if !(is_pusher && matches!(old, Some(Statement::Pushes(_)))) {
-                    entry.pushers.set(site, is_pusher);
-                    self.pushed.extend(is_pusher.then_some(*place));
-                }
-                *has_pushed |= is_pusher;
-                match (old.as_ref().map(Statement::mode), new.mode()) {
-                    (Some(Mode::Push), Mode::Fire) => {
-                        _ = before_firing.replace(hashing, *bucket, old.as_ref())
-                    }
-                    (_, Mode::Fire) => {}
-                    (Some(Mode::Fire) | None, _) => _ = before_firing.replace(hashing, *bucket, None),
-                    _ => {}
-                }
-            }
+    /// Has the processor fetch what [`Self::begin`] reads.
+    #[inline]
+    fn prefetch_for(&mut self, site: SiteId, bucket: Bucket) {
+        if self.accounts.len() <= site.index() {
+            self.accounts.resize_with(site.index() + 1, Account::default);
+        }
+        prefetch_index(&self.accounts, site.index());
+        self.places.prefetch(bucket);
+    }
+
+    /// Has a bucket judged again, gives its place, and has the processor fetch its entry and the site's statement.
+    #[inline]
+    fn begin(&mut self, site: SiteId, bucket: Bucket) -> usize {
+        self.accounts[site.index()].cells.prefetch(bucket);
+        let place = self.change(bucket);
+        prefetch_index(&self.entries, place);
+        place
+    }
+
+    /// Puts a statement on its site's page, gives the one that was there, and has the processor fetch what that changes.
+    #[inline]
+    fn swap(&mut self, site: SiteId, place: usize, (bucket, new): &Change) -> Option<Statement> {
+        let (account, entry) = (&mut self.accounts[site.index()], &self.entries[place]);
+        let old = account.cells.replace(self.hashing, *bucket, as_cell(new)).map(|old| old.statement());
+        let fired = old.as_ref().filter(|old| old.mode() == Mode::Fire);
+        entry.totals.prefetch_for(fired.unwrap_or(new), self.dims);
+        if old.is_none() || fired.is_some() != (new.mode() == Mode::Fire) {
+            account.before_firing.prefetch(*bucket);
+        }
+        if old.is_some() != as_cell(new).is_some() {
+            entry.holders.prefetch(site);
+        }
+        old
+    }
+
+    /// Brings all else up to date with a statement that has been swapped.
+    #[inline]
+    fn enter(&mut self, speaker: Speaker, place: usize, old: Option<&Statement>, (bucket, new): &Change) {
+        let (Speaker { site, pushes_all, role }, hashing) = (speaker, self.hashing);
+        let Account { before_firing, has_pushed, digest, .. } = &mut self.accounts[site.index()];
+        let entry = &mut self.entries[place];
+        as_cell(new).inspect(|new| entry.totals.shift(new, Shift::made(role), self.dims));
+        old.inspect(|old| entry.totals.shift(old, Shift::withdrawn(role), self.dims));
+        let no_rows = || entry.pushers().contains(site).then_some(&NO_ROWS);
+        let withdrawn = old.or_else(no_rows).map_or(0, |old| old.digest(*bucket, pushes_all));
+        *digest = digest.wrapping_sub(withdrawn).wrapping_add(new.digest(*bucket, pushes_all));
+        match (old, as_cell(new)) {
+            (None, Some(_)) => entry.holders.insert(site),
+            (Some(_), None) => entry.holders.remove(site),
+            _ => {}
+        }
+        let is_pusher = !pushes_all && new.mode() == Mode::Push;
+        let was_no_pusher = old.is_some_and(|old| old.mode() != Mode::Push);
+        if old.is_none() || is_pusher == was_no_pusher {
+            entry.totals.set_pusher(site, is_pusher);
+            self.pushed.set(place, is_pusher || self.pushed.contains(place));
+        }
+        *has_pushed |= is_pusher;
+        match (old.map(Statement::mode), new.mode()) {
+            (Some(Mode::Push), Mode::Fire) => _ = before_firing.replace(hashing, *bucket, old),
+            (_, Mode::Fire) => {}
+            (Some(Mode::Fire) | None, _) => _ = before_firing.replace(hashing, *bucket, None),
+            _ => {}
         }
     }
 
@@ -199,13 +223,17 @@ impl Shard {
             account.digest = 0;
             pushers.extend(std::mem::take(&mut account.has_pushed).then_some(site.index()));
             let cells = std::mem::take(&mut account.cells);
-            self.shift_all(site, &cells, shift, |entry| entry.holders.set(site, false));
+            self.shift_all(site, &cells, shift, |entry| entry.holders.remove(site));
         }
         if pushers.is_empty() {
             return;
         }
-        for (place, entry) in self.entries.iter_mut().enumerate() {
-            self.changed.1 += usize::from(entry.pushers.remove_all(&pushers) && !self.changed.0.put(place));
+        for batch in Vec::from_iter(self.pushed.ones()).chunks(BATCH) {
+            prefetch_tallies(batch.iter().map(|place| &self.entries[*place]));
+            for &place in batch {
+                let had_any = self.entries[place].totals.remove_pushers(&pushers);
+                self.changed.1 += usize::from(had_any && !self.changed.0.put(place));
+            }
         }
     }
 
@@ -240,9 +268,45 @@ impl Shard {
         batch.iter().for_each(|(bucket, _)| self.places.prefetch(*bucket));
         for ((bucket, _), place) in batch.iter().zip(&mut *places) {
             *place = self.change(*bucket);
-            self.entries[*place].prefetch();
+            prefetch_index(&self.entries, *place);
         }
-        places[..batch.len()].iter().for_each(|place| self.entries[*place].prefetch_parts(site));
+        for entry in places[..batch.len()].iter().map(|place| &self.entries[*place]) {
+            entry.totals.prefetch();
+            entry.holders.prefetch(site);
+        }
+    }
+}
+
+/// Replaces statements, each in the nth of these shards.
+pub(super) fn state<'a>(
+    shards: &mut [Shard],
+    mut changes: impl Iterator<Item = (usize, Speaker, &'a Change)>,
+) {
+    let mut batch = SmallVec::<[_; BATCH]>::new();
+    let (mut places, mut olds) = ([0; BATCH], [const { None }; BATCH]);
+    loop {
+        batch.clear();
+        for (shard, speaker, change) in changes.by_ref().take(BATCH) {
+            shards[shard].prefetch_for(speaker.site, change.0);
+            batch.push((shard, speaker, change));
+        }
+        if batch.is_empty() {
+            return;
+        }
+        for (&(shard, speaker, change), place) in batch.iter().zip(&mut places) {
+            *place = shards[shard].begin(speaker.site, change.0);
+        }
+        for ((&(shard, speaker, change), place), old) in batch.iter().zip(&places).zip(&mut olds) {
+            *old = shards[shard].swap(speaker.site, *place, change);
+        }
+        for ((&(shard, speaker, _), place), old) in batch.iter().zip(&places).zip(&olds) {
+            if old.is_none() {
+                shards[shard].entries[*place].pushers().prefetch(speaker.site);
+            }
+        }
+        for ((&(shard, speaker, change), place), old) in batch.iter().zip(&places).zip(&olds) {
+            shards[shard].enter(speaker, *place, old.as_ref(), change);
+        }
     }
 }
 
@@ -265,9 +329,10 @@ impl Shard {
         let place = self.free.pop().unwrap_or_else(|| {
             self.entries.push(BucketEntry::default());
             self.changed.0.grow(self.entries.capacity());
+            self.pushed.grow(self.entries.capacity());
             self.entries.len() - 1
         });
-        self.entries[place].bucket = Some(bucket);
+        self.entries[place].heading = Some((bucket, Marks::default()));
         self.places.insert(bucket, u32::try_from(place).expect("there are no more entries than buckets"));
         place
     }
@@ -279,21 +344,23 @@ impl Shard {
     }
 
     pub fn forget_marks(&mut self) {
-        self.entries.iter_mut().for_each(|entry| entry.marks = Marks::default());
+        self.entries
+            .iter_mut()
+            .flat_map(|it| &mut it.heading)
+            .for_each(|(_, marks)| *marks = Marks::default());
     }
 
     /// Judges up to so many of the buckets that have changed. Nothing may change until they are [marked](Self::mark).
     pub fn judge(&self, most: usize, judge: impl Fn(Bucket, &BucketEntry) -> Marks) -> Judged {
         let mut judged = Judged { count: most.min(self.changed.1), ..Judged::default() };
         for batch in Vec::from_iter(self.changed.0.ones().take(judged.count)).chunks(BATCH) {
-            batch.iter().for_each(|place| self.entries[*place].prefetch());
-            batch.iter().for_each(|place| self.entries[*place].prefetch_parts(SiteId(0)));
+            prefetch_tallies(batch.iter().map(|place| &self.entries[*place]));
             for &place in batch {
                 judged.end = place + 1;
                 let entry = &self.entries[place];
-                let Some(bucket) = entry.bucket else { continue };
+                let Some((bucket, old)) = entry.heading else { continue };
                 let marks = judge(bucket, entry);
-                if marks != entry.marks || marks.is_notable || entry.is_blank() {
+                if marks != old || marks.is_notable || entry.is_blank() || entry.totals.is_untidy() {
                     judged.marks.push((bucket, place, marks));
                 }
             }
@@ -308,8 +375,9 @@ impl Shard {
         self.changed.1 -= judged.count;
         for (bucket, place, marks) in judged.marks {
             let entry = &mut self.entries[place];
-            note(bucket, std::mem::replace(&mut entry.marks, marks), marks);
-            if !marks.is_pushed && self.pushed.contains(place) && entry.pushers.is_empty() {
+            note(bucket, entry.heading.replace((bucket, marks)).unwrap_or_default().1, marks);
+            entry.totals.tidy();
+            if !marks.is_pushed && self.pushed.contains(place) && entry.pushers().is_empty() {
                 self.pushed.remove(place);
             }
             if marks == Marks::default() && entry.is_blank() {
