@@ -106,12 +106,28 @@ impl<D: Way> Arithmetic<D> {
     /// A writer writes `yes` and returns it. A reader ignores it, and returns what was written.
     #[inline(always)]
     pub fn decide(&mut self, chance_of_yes: u16, yes: bool) -> bool {
+        let (middle, yes) = self.split(chance_of_yes, yes);
+        if yes {
+            self.take(middle, true)
+        } else {
+            self.take(middle, false)
+        }
+        yes
+    }
+
+    /// The first half of that: where the span is split, and the outcome.
+    #[inline(always)]
+    pub fn split(&mut self, chance_of_yes: u16, yes: bool) -> (u64, bool) {
         let chance = chance_of_yes.clamp(LEAST_CHANCE, LEAST_CHANCE.wrapping_neg());
         let middle = (self.span >> CHANCE_BITS) * u64::from(chance);
-        let yes = self.way.lead().map_or(yes, |lead| *lead <= middle);
+        (middle, self.way.lead().map_or(yes, |lead| *lead <= middle))
+    }
+
+    /// The second half.
+    #[inline(always)]
+    pub fn take(&mut self, middle: u64, yes: bool) {
         let span = select_unpredictable(yes, middle, self.span - middle - 1);
         self.narrow(select_unpredictable(yes, 0, middle + 1), span);
-        yes
     }
 
     /// The same for the lowest bits of a number, up to [`CHANCE_BITS`] of them, each with an even chance.

@@ -83,11 +83,27 @@ pub struct Chance {
 impl Chance {
     const UNKNOWN: Self = Self { of_yes: EVEN, seen: 0 };
 
+    /// For a decision that the caller branches on. Each branch then has only its own half of the work.
+    #[inline(always)]
+    pub fn decide(&mut self, arithmetic: &mut Arithmetic<impl Way>, yes: bool) -> bool {
+        match arithmetic.split(self.of_yes, yes) {
+            (middle, true) => self.take(arithmetic, middle, true),
+            (middle, false) => self.take(arithmetic, middle, false),
+        }
+    }
+
+    /// For one that it only computes with, and that no processor could foresee.
+    #[inline(always)]
+    pub fn toss(&mut self, arithmetic: &mut Arithmetic<impl Way>, yes: bool) -> bool {
+        let (middle, yes) = arithmetic.split(self.of_yes, yes);
+        self.take(arithmetic, middle, yes)
+    }
+
     #[inline(always)]
     #[expect(clippy::cast_possible_truncation, reason = "it is a part of a chance")]
-    pub fn decide(&mut self, arithmetic: &mut Arithmetic<impl Way>, yes: bool) -> bool {
+    fn take(&mut self, arithmetic: &mut Arithmetic<impl Way>, middle: u64, yes: bool) -> bool {
         let Self { of_yes, seen } = *self;
-        let yes = arithmetic.decide(of_yes, yes);
+        arithmetic.take(middle, yes);
         // The chance of the other outcome loses one part in two more than it has seen, rounded up.
         let flip = u16::from(yes).wrapping_neg();
         let other = ((u64::from(of_yes ^ flip) * PARTS[usize::from(seen)]) >> 32) as u16;
@@ -114,10 +130,10 @@ pub struct Chances {
 }
 
 impl Chances {
-    /// Those of a stream have left the cache by its next frame. Every frame uses the first, and a long one most of them.
-    pub fn prefetch(&self, frame_bytes: usize) {
+    /// Those of a stream have left the cache by its next frame. To fetch them all takes less time than to miss a few.
+    pub fn prefetch(&self) {
         self.runs.prefetch_all();
-        prefetch_all(&self.all[..self.all.len().min(512 + 256 * frame_bytes)]);
+        prefetch_all(&self.all);
     }
 
     #[inline(always)]

@@ -64,7 +64,7 @@ fn unsigned(
     }
     let Some(rest) = width.checked_sub(2) else { return width.into() };
     let place = 12 + width.saturating_sub(expected.max(2)).min(3) as usize;
-    let second = chances[place].decide(arithmetic, number >> rest & 1 == 1);
+    let second = chances[place].toss(arithmetic, number >> rest & 1 == 1);
     (2 | u128::from(second)) << rest | even(arithmetic, rest, number)
 }
 
@@ -76,7 +76,7 @@ fn nonzero(
     width: u32,
     number: i128,
 ) -> i128 {
-    let is_below = chances[1].decide(arithmetic, number < 0);
+    let is_below = chances[1].toss(arithmetic, number < 0);
     let (by_sign, _) = chances[FOR_SIGN..].as_chunks_mut();
     let beyond = number.unsigned_abs().wrapping_sub(1);
     let beyond = unsigned(arithmetic, &mut by_sign[usize::from(!is_below)], width, beyond).cast_signed();
@@ -99,7 +99,7 @@ impl<'a> Coder<'a, Writer> {
         value: &T,
         code: impl FnOnce(&mut Self) -> Result<T, WireError>,
     ) -> Vec<u8> {
-        chances.prefetch(0);
+        chances.prefetch();
         let mut coder =
             Self { arithmetic: Arithmetic::writer(), chances, memory_left: FRAME_MEMORY, deferred: None };
         let is_same = code(&mut coder).map(|read| read == *value);
@@ -115,7 +115,7 @@ impl<'a> Coder<'a, Reader<'a>> {
         bytes: &'a [u8],
         code: impl FnOnce(&mut Self) -> Result<T, WireError>,
     ) -> Result<T, WireError> {
-        chances.prefetch(bytes.len());
+        chances.prefetch();
         let mut coder = Self {
             arithmetic: Arithmetic::reader(bytes),
             chances,

@@ -5,7 +5,7 @@
 use prefetch_index::prefetch_index;
 
 use super::Shape;
-use crate::message::ledger::{Bucket, Packed, Places, Statement, room_for};
+use crate::message::ledger::{Bucket, Packed, Places, Statement, prefetch_all, room_for};
 use crate::wire::WireError;
 use crate::wire::bits::digits;
 
@@ -21,6 +21,10 @@ const MAX_NUMBERS: usize = 1 << 28;
 
 /// So many buckets are looked for together. Their cache misses then overlap.
 const BATCH: usize = 64;
+
+/// A frame is dense if it has a byte for so many of the statements, and they fit in the cache.
+const DENSE: usize = 30;
+const MOST_FETCHED: usize = 1 << 13;
 
 /// Where a statement is. Both ends make the same changes in the same order, so they agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,6 +103,14 @@ impl Held {
     #[inline]
     pub fn prefetch(&self, place: Place) {
         prefetch_index(&self.classes[usize::from(place.class)], place.slot as usize);
+    }
+
+    /// Has the processor fetch all of them, if a frame of so many bytes will change a good part.
+    pub fn prefetch_for(&self, frame_bytes: usize) {
+        if self.count() < MOST_FETCHED.min(DENSE * frame_bytes) {
+            self.classes.iter().for_each(|cells| prefetch_all(cells));
+            self.places.prefetch_all();
+        }
     }
 
     /// The place of each of some buckets. The processor fetches their statements meanwhile.

@@ -142,6 +142,7 @@ impl LeaderCodec {
             return Err(WireError("the frame before it still lacks ids"));
         }
         let End { frames, frame_chances, .. } = &mut self.end;
+        frames.held.prefetch_for(bytes.len());
         let blank = Frame::Update(Update::default());
         let memory = self.room.for_frame(bytes.len(), frames.held());
         let read =

@@ -12,10 +12,9 @@ mod tests;
 mod totals;
 
 use fixedbitset::FixedBitSet;
-use prefetch_index::prefetch_index;
 
 pub(super) use self::shard::Marks;
-use self::shard::{Account, BATCH, BucketEntry, Judged, Shard, Speaker, prefetch_tallies};
+use self::shard::{Account, BATCH, BucketEntry, Judged, Shard, Speaker, prefetch_pushers, prefetch_tallies};
 use self::site_set::SiteSet;
 use self::totals::Shift;
 use super::panel::{Panel, SiteRole};
@@ -191,10 +190,7 @@ impl Book {
     pub fn unfollowed(&self, buckets: &[Bucket], site: SiteId, mode: Mode) -> impl Iterator<Item = Bucket> {
         buckets.chunks(BATCH).flat_map(move |batch| {
             let entries = self.entries_of(batch);
-            let some = || entries.iter().flatten();
-            some().for_each(|entry| prefetch_index(std::slice::from_ref(*entry), 0));
-            some().for_each(|entry| prefetch_index(std::slice::from_ref(entry.pushers()), 0));
-            some().for_each(|entry| entry.pushers().prefetch(site));
+            prefetch_pushers(entries.iter().flatten().copied(), site);
             let pushes = entries.map(|it| it.is_some_and(|it| it.pushers().contains(site)));
             let all = batch.iter().copied().zip(pushes);
             all.filter(move |(it, pushes)| !self.is_mode(mode, *pushes, *it, site)).map(|(it, _)| it)

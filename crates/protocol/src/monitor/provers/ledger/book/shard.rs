@@ -66,6 +66,13 @@ pub(super) fn prefetch_tallies<'a>(entries: impl Iterator<Item = &'a BucketEntry
     entries.for_each(|entry| entry.pushers().prefetch(SiteId(0)));
 }
 
+/// The same for whether a site pushes them.
+pub(super) fn prefetch_pushers<'a>(entries: impl Iterator<Item = &'a BucketEntry> + Clone, site: SiteId) {
+    entries.clone().for_each(|entry| prefetch_index(from_ref(entry), 0));
+    entries.clone().for_each(|entry| prefetch_index(from_ref(entry.pushers()), 0));
+    entries.for_each(|entry| entry.pushers().prefetch(site));
+}
+
 /// All that one site has stated.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Account {
@@ -134,11 +141,15 @@ impl Shard {
     }
 
     /// The buckets that a site pushes with no rows.
-    pub fn bare(&self, site: SiteId) -> impl Iterator<Item = Bucket> {
-        let entries = self.pushed.ones().map(|place| &self.entries[place]);
-        entries
-            .filter(move |it| it.pushers().contains(site) && !it.holders.contains(site))
-            .filter_map(BucketEntry::bucket)
+    pub fn bare(&self, site: SiteId) -> Vec<Bucket> {
+        let mut bare = Vec::new();
+        for batch in Vec::from_iter(self.pushed.ones().map(|place| &self.entries[place])).chunks(BATCH) {
+            prefetch_pushers(batch.iter().copied(), site);
+            batch.iter().for_each(|entry| entry.holders.prefetch(site));
+            let some = batch.iter().filter(|it| it.pushers().contains(site) && !it.holders.contains(site));
+            bare.extend(some.filter_map(|entry| entry.bucket()));
+        }
+        bare
     }
 
     pub fn account(&self, site: SiteId) -> Option<&Account> {
@@ -229,7 +240,7 @@ impl Shard {
             return;
         }
         for batch in Vec::from_iter(self.pushed.ones()).chunks(BATCH) {
-            prefetch_tallies(batch.iter().map(|place| &self.entries[*place]));
+            prefetch_pushers(batch.iter().map(|place| &self.entries[*place]), SiteId(0));
             for &place in batch {
                 let had_any = self.entries[place].totals.remove_pushers(&pushers);
                 self.changed.1 += usize::from(had_any && !self.changed.0.put(place));
