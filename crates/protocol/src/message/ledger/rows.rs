@@ -71,16 +71,21 @@ impl Rows {
         Some(self.sums(self.ids(dims).position(|id| id == key)?, dims))
     }
 
-    /// Merges the sums of the nth key into as many others, one by one.
+    /// Gives `take` each of the nth key's sums, after its place among them.
     #[inline(always)]
-    pub fn merge_sums(&self, nth: usize, others: &mut [i128], merge: impl Fn(i128, i128) -> i128) {
-        let (dims, others) = (others.len(), others.iter_mut());
-        let merge = |(other, sum): (&mut i128, i128)| *other = merge(*other, sum);
+    pub fn each_sum(&self, nth: usize, dims: usize, mut take: impl FnMut(usize, i128)) {
         match &self.0 {
             Form::Empty => {}
-            &Form::Pair(count, sum, _) => others.zip([count.into(), sum.into()]).for_each(merge),
-            Form::Short(short, _) => others.zip(short.numbers().map(i128::from)).for_each(merge),
-            Form::Long(all) => others.zip(all[nth * (1 + dims) + 1..].iter().copied()).for_each(merge),
+            &Form::Pair(count, sum, _) => {
+                take(0, count.into());
+                take(1, sum.into());
+            }
+            Form::Short(short, _) => {
+                (0..dims).zip(short.numbers()).for_each(|(at, sum)| take(at, sum.into()))
+            }
+            Form::Long(all) => {
+                (0..dims).zip(&all[nth * (1 + dims) + 1..]).for_each(|(at, sum)| take(at, *sum))
+            }
         }
     }
 

@@ -75,9 +75,12 @@ impl<T> Table<T> {
     /// Has the processor fetch what a search for this bucket will read.
     #[inline]
     pub fn prefetch(&self, bucket: Bucket) {
-        let home = self.home(bucket);
-        prefetch_index(&self.slots, home);
-        prefetch_index(&self.slots, home + 4);
+        // An address that is not mapped would cost a walk through the page tables each time.
+        if let Some(last) = self.slots.len().checked_sub(1) {
+            let home = self.home(bucket);
+            prefetch_index(&self.slots, home);
+            prefetch_index(&self.slots, last.min(home + 4));
+        }
     }
 
     #[inline(always)]

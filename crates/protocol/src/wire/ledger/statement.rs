@@ -217,7 +217,8 @@ impl Cell<'_> {
         let (key, given) = given.as_ref().map_or((0, &[][..]), |(key, sums)| (*key, sums));
         let (key, is_old) = self.key(coder, key, is_alone);
         if let Some(nth) = self.old_rows().ids(dims).position(|id| is_old && id == key) {
-            self.old_rows().merge_sums(nth, sums, |_, old| old);
+            self.old_rows()
+                .each_sum(nth, dims, |at, old| sums.get_mut(at).into_iter().for_each(|it| *it = old));
             change_sums(coder, given, sums);
         } else {
             self.new_sums(coder, given, sums);

@@ -62,7 +62,7 @@ impl BucketEntry {
 /// Has the processor fetch what the tallies of some entries will read.
 pub(super) fn prefetch_tallies<'a>(entries: impl Iterator<Item = &'a BucketEntry> + Clone) {
     entries.clone().for_each(|entry| prefetch_index(from_ref(entry), 0));
-    entries.clone().for_each(|entry| entry.totals.prefetch());
+    entries.clone().for_each(|entry| entry.totals.prefetch(true));
     entries.for_each(|entry| entry.pushers().prefetch(SiteId(0)));
 }
 
@@ -179,18 +179,13 @@ impl Shard {
         place
     }
 
-    /// Puts a statement on its site's page, gives the one that was there, and has the processor fetch what that changes.
+    /// Puts a statement on its site's page, and gives the one that was there.
     #[inline]
-    fn swap(&mut self, site: SiteId, place: usize, (bucket, new): &Change) -> Option<Statement> {
-        let (account, entry) = (&mut self.accounts[site.index()], &self.entries[place]);
+    fn swap(&mut self, site: SiteId, (bucket, new): &Change) -> Option<Statement> {
+        let account = &mut self.accounts[site.index()];
         let old = account.cells.replace(self.hashing, *bucket, as_cell(new)).map(|old| old.statement());
-        let fired = old.as_ref().filter(|old| old.mode() == Mode::Fire);
-        entry.totals.prefetch_for(fired.unwrap_or(new), self.dims);
-        if old.is_none() || fired.is_some() != (new.mode() == Mode::Fire) {
+        if old.as_ref().is_none_or(|old| (old.mode() == Mode::Fire) != (new.mode() == Mode::Fire)) {
             account.before_firing.prefetch(*bucket);
-        }
-        if old.is_some() != as_cell(new).is_some() {
-            entry.holders.prefetch(site);
         }
         old
     }
@@ -282,7 +277,7 @@ impl Shard {
             prefetch_index(&self.entries, *place);
         }
         for entry in places[..batch.len()].iter().map(|place| &self.entries[*place]) {
-            entry.totals.prefetch();
+            entry.totals.prefetch(true);
             entry.holders.prefetch(site);
         }
     }
@@ -307,12 +302,19 @@ pub(super) fn state<'a>(
         for (&(shard, speaker, change), place) in batch.iter().zip(&mut places) {
             *place = shards[shard].begin(speaker.site, change.0);
         }
-        for ((&(shard, speaker, change), place), old) in batch.iter().zip(&places).zip(&mut olds) {
-            *old = shards[shard].swap(speaker.site, *place, change);
+        for (&(shard, _, (_, new)), place) in batch.iter().zip(&places) {
+            shards[shard].entries[*place].totals.prefetch(new.mode() != Mode::Push);
         }
-        for ((&(shard, speaker, _), place), old) in batch.iter().zip(&places).zip(&olds) {
-            if old.is_none() {
-                shards[shard].entries[*place].pushers().prefetch(speaker.site);
+        for (&(shard, speaker, change), old) in batch.iter().zip(&mut olds) {
+            *old = shards[shard].swap(speaker.site, change);
+        }
+        for ((&(shard, speaker, (_, new)), place), old) in batch.iter().zip(&places).zip(&olds) {
+            let entry = &shards[shard].entries[*place];
+            if old.is_some() != as_cell(new).is_some() {
+                entry.holders.prefetch(speaker.site);
+            }
+            if old.as_ref().is_none_or(|old| old.mode() != new.mode()) {
+                entry.pushers().prefetch(speaker.site);
             }
         }
         for ((&(shard, speaker, change), place), old) in batch.iter().zip(&places).zip(&olds) {

@@ -1,6 +1,5 @@
 //! Running totals of the statements about one bucket. Whole numbers add up exactly, so they never drift.
 
-use std::mem::offset_of;
 use std::slice::from_ref;
 
 use fixedbitset::FixedBitSet;
@@ -65,7 +64,7 @@ struct KeyTotals {
     counted: i32,
     lent: i32,
     pushed: i32,
-    /// Those that fit in 32 bits.
+    /// Those that are small.
     floors: i64,
 }
 
@@ -80,6 +79,14 @@ struct Rare {
     /// The sites that push it, although they do not push every key. Most have no records for it, and take only this bit.
     pushers: SiteSet,
     first: RareKeyTotals,
+    shared: Option<Box<Shared>>,
+}
+
+const _: () = assert!(size_of::<Rare>() == 128);
+
+/// What only a bucket with several keys has, or with a debt that names none.
+#[derive(Clone, Debug, Default)]
+struct Shared {
     unnamed_debt: i128,
     others: Vec<(KeyTotals, RareKeyTotals)>,
 }
@@ -87,31 +94,56 @@ struct Rare {
 #[derive(Clone, Debug, Default)]
 #[repr(C)]
 struct RareKeyTotals {
-    sums: [i128; FEW_SUMS],
-    firing: FiringTally,
-    large_floors: i128,
-    /// In place of `sums` if the rule has more, once the key has had a row.
-    many_sums: Vec<i128>,
+    /// Those of the first few sums that are small.
+    sums: [i64; FEW_SUMS],
+    firing_floors: i128,
+    firing_records: i128,
+    firing_sites: i32,
+    large: Option<Box<Large>>,
 }
 
 const FEW_SUMS: usize = 4;
 
+/// The totals of the numbers that are not small, and of any further sums.
+#[derive(Clone, Debug, Default)]
+struct Large {
+    floors: i128,
+    sums: Vec<i128>,
+}
+
+/// A number, if those of all sites add up within 64 bits.
+#[inline(always)]
+fn small(number: i128) -> Option<i64> {
+    i32::try_from(number).ok().map(i64::from)
+}
+
 impl RareKeyTotals {
     #[inline(always)]
-    fn sums_mut(&mut self, dims: usize) -> &mut [i128] {
-        if dims <= FEW_SUMS {
-            return &mut self.sums[..dims];
+    fn shift_sum(&mut self, dim: usize, sum: i128, shift: Shift) {
+        match self.sums.get_mut(dim).zip(small(sum)) {
+            Some((total, sum)) => *total += i64::from(shift.counted) * sum,
+            None => self.shift_large_sum(dim, sum, shift),
         }
-        self.many_sums.resize(dims, 0);
-        &mut self.many_sums
+    }
+
+    #[inline(never)]
+    fn shift_large_sum(&mut self, dim: usize, sum: i128, shift: Shift) {
+        let sums = &mut self.large.get_or_insert_default().sums;
+        sums.resize(sums.len().max(dim + 1), 0);
+        sums[dim] = sums[dim].wrapping_add(shift.of(sum));
     }
 
     #[inline]
     fn sums(&self, dims: usize) -> SmallVec<[i128; 2]> {
-        match self.sums.get(..dims) {
-            Some([] | [_] | [_, _]) => SmallVec::from_buf_and_len([self.sums[0], self.sums[1]], dims),
-            Some(sums) => SmallVec::from_slice(sums),
-            None => (0..dims).map(|at| self.many_sums.get(at).copied().unwrap_or(0)).collect(),
+        let large = self.large.as_ref().map_or(&[][..], |large| &large.sums);
+        let sum = |dim: usize| {
+            let small = self.sums.get(dim).copied().unwrap_or(0);
+            large.get(dim).copied().unwrap_or(0).wrapping_add(small.into())
+        };
+        if dims <= 2 {
+            SmallVec::from_buf_and_len([sum(0), sum(1)], dims)
+        } else {
+            (0..dims).map(sum).collect()
         }
     }
 }
@@ -120,14 +152,15 @@ impl Totals {
     #[inline(always)]
     pub fn shift(&mut self, statement: &Statement, shift: Shift, dims: usize) {
         match *statement {
-            Statement::Owes { key: None, floor } => self.rare(shift).unnamed_debt += shift.of(floor),
+            Statement::Owes { key: None, floor } => {
+                self.rare(shift).shared.get_or_insert_default().unnamed_debt += shift.of(floor);
+            }
             Statement::Owes { key: Some(id), floor } => self.shift_floor(id, floor, false, shift),
             Statement::Lends { key, floor } => self.shift_floor(key, floor, true, shift),
             Statement::Fires { key, floor, records } => self.shift_key(key, shift, |_, rare| {
-                let firing = &mut rare.firing;
-                firing.sites = firing.sites.wrapping_add_signed(shift.counted as isize);
-                firing.floors += shift.of(floor);
-                firing.records += shift.of(records);
+                rare.firing_sites += shift.counted;
+                rare.firing_floors += shift.of(floor);
+                rare.firing_records += shift.of(records);
             }),
             Statement::Pushes(ref rows) => {
                 let rare = self.rare(shift);
@@ -139,8 +172,12 @@ impl Totals {
                         #[inline(always)]
                         |key, rare| {
                             key.pushed += shift.counted;
-                            let sums = rare.sums_mut(dims);
-                            rows.merge_sums(nth, sums, |total, sum| total.wrapping_add(shift.of(sum)));
+                            rows.each_sum(
+                                nth,
+                                dims,
+                                #[inline(always)]
+                                |dim, sum| rare.shift_sum(dim, sum, shift),
+                            );
                         },
                     );
                 }
@@ -158,18 +195,20 @@ impl Totals {
 
     #[inline]
     fn shift_floor(&mut self, id: KeyId, floor: i64, is_lent: bool, shift: Shift) {
-        let is_small = i32::try_from(floor).is_ok();
+        let small = small(floor.into());
         let change = |key: &mut KeyTotals| {
             key.lent += i32::from(is_lent) * shift.counted;
-            key.floors += i64::from(is_small) * i64::from(shift.counted) * floor;
+            key.floors += i64::from(shift.counted) * small.unwrap_or(0);
         };
-        if is_small && self.has_first(id) {
+        if small.is_some() && self.has_first(id) {
             self.first.shift(id, shift);
             return change(&mut self.first);
         }
         self.shift_key(id, shift, |key, rare| {
             change(key);
-            rare.large_floors += if is_small { 0 } else { shift.of(floor) };
+            if small.is_none() {
+                rare.large.get_or_insert_default().floors += shift.of(floor);
+            }
         });
     }
 
@@ -187,18 +226,28 @@ impl Totals {
         change: impl FnOnce(&mut KeyTotals, &mut RareKeyTotals),
     ) {
         let is_first = self.has_first(id);
-        let Rare { held, first, others, .. } = &mut **self.rare.get_or_insert_default();
-        let (key, rare) = if is_first { (&mut self.first, first) } else { other_key(others, id) };
+        let Rare { held, first, shared, .. } = &mut **self.rare.get_or_insert_default();
+        let (key, rare) = if is_first {
+            (&mut self.first, first)
+        } else {
+            other_key(&mut shared.get_or_insert_default().others, id)
+        };
         *held += shift.held;
         key.shift(id, shift);
         change(key, rare);
-        if !is_first {
-            others.retain(|(key, _)| key.held > 0);
+        if !is_first && let Some(shared) = shared {
+            shared.others.retain(|(key, _)| key.held > 0);
         }
     }
 
+    #[inline]
+    fn shared(&self) -> Option<&Shared> {
+        self.rare.as_ref()?.shared.as_deref()
+    }
+
+    #[inline]
     fn others(&self) -> &[(KeyTotals, RareKeyTotals)] {
-        self.rare.as_ref().map_or(&[], |rare| &rare.others)
+        self.shared().map_or(&[], |shared| &shared.others)
     }
 
     /// The sites that push the bucket, although they do not push every key.
@@ -223,7 +272,7 @@ impl Totals {
     }
 
     pub fn unnamed_debt(&self) -> i128 {
-        self.rare.as_ref().map_or(0, |rare| rare.unnamed_debt)
+        self.shared().map_or(0, |shared| shared.unnamed_debt)
     }
 
     /// The shares of the sites that push rows, and would otherwise have floors.
@@ -243,28 +292,12 @@ impl Totals {
         }
     }
 
-    /// Has the processor fetch all that it points to.
-    #[inline]
-    pub fn prefetch(&self) {
-        self.prefetch_bytes(size_of::<Rare>());
-    }
-
-    /// The same, as far as a statement concerns it.
-    #[inline]
-    pub fn prefetch_for(&self, statement: &Statement, dims: usize) {
-        self.prefetch_bytes(match statement {
-            Statement::Fires { .. } => offset_of!(Rare, first.large_floors),
-            Statement::Pushes(rows) if !rows.is_empty() => {
-                offset_of!(Rare, first.sums) + dims.min(FEW_SUMS) * size_of::<i128>()
-            }
-            _ => offset_of!(Rare, first),
-        });
-    }
-
-    #[inline]
-    fn prefetch_bytes(&self, bytes: usize) {
+    /// Has the processor fetch what a row would change, or with `is_whole` all that a tally reads.
+    #[inline(always)]
+    pub fn prefetch(&self, is_whole: bool) {
         if let Some(rare) = &self.rare {
-            (0..bytes).step_by(64).for_each(|at| prefetch_index(from_ref(&rare.held), at / size_of::<i32>()));
+            prefetch_index(from_ref(&rare.held), 0);
+            prefetch_index(from_ref(&rare.held), usize::from(is_whole) * 64 / size_of::<i32>());
         }
     }
 
@@ -312,18 +345,23 @@ impl KeyTotals {
     fn tally(&self, rare: Option<&RareKeyTotals>, dims: usize) -> KeyTally {
         static NOTHING: RareKeyTotals = RareKeyTotals {
             sums: [0; FEW_SUMS],
-            firing: FiringTally { sites: 0, floors: 0, records: 0 },
-            large_floors: 0,
-            many_sums: Vec::new(),
+            firing_floors: 0,
+            firing_records: 0,
+            firing_sites: 0,
+            large: None,
         };
         let rare = rare.unwrap_or(&NOTHING);
         KeyTally {
             id: self.id,
             sums: rare.sums(dims),
             has_rows: self.pushed > 0,
-            floors: i128::from(self.floors) + rare.large_floors,
+            floors: i128::from(self.floors) + rare.large.as_ref().map_or(0, |large| large.floors),
             is_lent: self.lent > 0,
-            firing: rare.firing,
+            firing: FiringTally {
+                sites: rare.firing_sites.cast_unsigned() as usize,
+                floors: rare.firing_floors,
+                records: rare.firing_records,
+            },
         }
     }
 }
