@@ -53,10 +53,6 @@ impl BucketEntry {
     pub fn pushers(&self) -> &SiteSet {
         self.totals.pushers()
     }
-
-    fn is_blank(&self) -> bool {
-        self.holders.is_empty() && self.pushers().is_empty()
-    }
 }
 
 /// Has the processor fetch what the tallies of some entries will read.
@@ -373,7 +369,7 @@ impl Shard {
                 let entry = &self.entries[place];
                 let Some((bucket, old)) = entry.heading else { continue };
                 let marks = judge(bucket, entry);
-                if marks != old || marks.is_notable || entry.is_blank() || entry.totals.is_untidy() {
+                if marks != old || marks.is_notable || entry.totals.is_blank() || entry.totals.is_untidy() {
                     judged.marks.push((bucket, place, marks));
                 }
             }
@@ -393,7 +389,7 @@ impl Shard {
             if !marks.is_pushed && self.pushed.contains(place) && entry.pushers().is_empty() {
                 self.pushed.remove(place);
             }
-            if marks == Marks::default() && entry.is_blank() {
+            if marks == Marks::default() && entry.totals.is_blank() {
                 *entry = BucketEntry::default();
                 self.places.remove(bucket);
                 self.free.push(place);

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use super::shard::as_cell;
 use super::*;
 use crate::message::Share;
-use crate::message::ledger::KeyId;
+use crate::message::ledger::{KeyId, Rows};
 
 const HASHING: Hashing = Hashing { secret: 0, bits: 2 };
 const SITES: u32 = 7;
@@ -23,15 +23,19 @@ fn deed() -> impl Strategy<Value = Deed> {
     let state = (0..2_u32).prop_flat_map(|bucket| {
         let first = *HASHING.ids(bucket).start();
         let key = || first..first + 3;
+        // Large numbers are added up apart from the small.
+        let floor = || prop_oneof![3 => -9..9_i64, 1 => any::<i32>().prop_map(i64::from), 1 => any::<i64>()];
+        let sum = || prop_oneof![3 => floor().prop_map(i128::from), 1 => -1_i128 << 100..1 << 100];
         let statement = prop_oneof![
-            (prop::option::of(key()), -3..=0_i64).prop_map(|(key, floor)| Statement::Owes { key, floor }),
-            (key(), -9..9_i64).prop_map(|(key, floor)| Statement::Lends { key, floor }),
-            (key(), -9..9_i64, 0..9_u64).prop_map(|(key, floor, records)| Statement::Fires {
+            (prop::option::of(key()), floor())
+                .prop_map(|(key, floor)| Statement::Owes { key, floor: floor.min(0) }),
+            (key(), floor()).prop_map(|(key, floor)| Statement::Lends { key, floor }),
+            (key(), floor(), 0..9_u64).prop_map(|(key, floor, records)| Statement::Fires {
                 key,
                 floor,
                 records
             }),
-            btree_map(key(), [0..99_i128, -9..9], 0..3)
+            btree_map(key(), [sum(), sum()], 0..3)
                 .prop_map(|rows| Statement::Pushes(rows.into_iter().collect())),
         ];
         statement.prop_map(move |statement| Deed::State(bucket, statement))
@@ -135,4 +139,16 @@ fn a_bucket_that_nobody_speaks_of_any_more_gives_its_place_to_another() {
         }
     }
     assert_eq!((book.entries().count(), book.buckets().count()), (1, 0));
+}
+
+#[test]
+fn every_sum_of_a_long_row_is_added_up() {
+    let mut book = Book::new(HASHING, 6);
+    let row =
+        |times: i128| [(0, Statement::Pushes(Rows::one(7, &[1, 2, 3, 4, 5, 1 << 70].map(|it| it * times))))];
+    for (site, times) in [(0, 1), (1, 5), (1, 2)] {
+        book.count(SiteId(site), Some(SiteRole { share: Share(0), pushes_all: false }));
+        book.state(SiteId(site), false, &row(times));
+    }
+    assert_eq!(book.tally(0).keys[0].sums[..], [3, 6, 9, 12, 15, 3 << 70]);
 }

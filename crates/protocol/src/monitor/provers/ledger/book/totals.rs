@@ -143,7 +143,7 @@ impl RareKeyTotals {
         if dims <= 2 {
             SmallVec::from_buf_and_len([sum(0), sum(1)], dims)
         } else {
-            (0..dims).map(sum).collect()
+            SmallVec::from_vec((0..dims).map(sum).collect())
         }
     }
 }
@@ -278,6 +278,12 @@ impl Totals {
     /// The shares of the sites that push rows, and would otherwise have floors.
     pub fn unused_share(&self) -> u64 {
         self.rare.as_ref().map_or(0, |rare| rare.unused_share)
+    }
+
+    /// Whether no site says anything of the bucket.
+    #[inline]
+    pub fn is_blank(&self) -> bool {
+        self.first.held == 0 && (self.rare.is_none() || self.is_untidy())
     }
 
     /// Whether it has an allocation that it no longer needs.
