@@ -56,4 +56,12 @@ None of those was built.
 
 - **A key that crosses or recovers just after sites have left** gives each of them a verdict, and a page that they hold lists them. That is once for each change, and slices are charged for it.
 - **The words are gone through once for each slice that has pending keys**, at about 10 ns for each row. A word lasts while its site is away and for a lease after, or for as long as its hole is over a tenth of a window.
-- **A key within the holes' share of its limit**, and any pending key of a rule whose sums are not all counts.
+- **A key within the holes' share of its limit** is filled site by site.
+- **Under a rule whose sums are not all counts**, such as `mean(latency)`, so is every pending key while any site has a hole. Its range needs the negative sums among its parts, which the prover does not give yet.
+
+## What stands in the way at the target
+
+In a run of 800 sites and a million customers with the first five changes, 20 sites restarted every 8 s. Words and judging were then about 2% of the leader's samples, but slow rules still lapsed for 7 to 16 s, and one for 70.
+
+That rule's rounds took 14 to 18 s, and the sites of one round changed about three times. After each change the round waited 2 to 5 s for the leader. By reading, that is to count the sites in or out and judge every bucket again. The sites that left had also lent for 20,000 keys, which took five or six steps to settle.
+Two things have not been tried: judging again only the buckets that are pushed, open or firing, and letting a slow round end over the sites that it began with.
