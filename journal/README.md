@@ -150,6 +150,10 @@ Older entries use the names that the code had then:
 | [where the time goes](where-the-time-goes.md), [and after the mends](where-the-time-goes-after-the-mends.md) | Each phase of the run at the target beside its limit, what it waits for, and what stands in the way |
 | [the goals for silence and storms](goals-for-silence-and-storms.md) | Each goal's figure, roofline and obstacle, and what is worse than in 0.2.0 |
 | [every site restarts](every-site-restarts.md) | The run at the target with pairs and a restart of all 800 sites, and its messages by kind |
+| [the target on the changed leader](the-target-on-the-changed-leader.md) | The latest run on many machines, where its time goes, and what stands in the way |
+| [holes and last words](holes-and-last-words.md), [goodbyes](goodbyes.md), [takeovers when sites differ](takeovers-when-sites-differ.md) | What a site's leaving costs the leader, and what each change gained |
+| [the cost of a statement](cost-of-a-statement.md) | The book and the coder, and why the leader cannot yet fit in 4 GiB |
+| [errands](errands.md), [hysteresis](hysteresis.md), [families](families.md) | Slow rules on threads of their own, fewer questions about keys near their limits, and sharing sums between rules, which lost |
 | [where 0.3.0 stands](where-0.3.0-stands.md) | What was met and missed, what was run on the last code, and what to do next |
 | [rounds that fall behind](late-rounds.md) | Why keyed rules had no status under loss and with sites away, and how a late round catches up |
 | [holding the sites](holding-the-sites.md) | Why a leader that was behind never caught up, and what an overloaded round costs now |

@@ -579,3 +579,34 @@ This is one run of 0.3.0 on [160 machines](../docs/internals/testbed.md) of two 
 
 **14 answers were late**, by at most 2.7 s, and **31 healthy sites were briefly called missing**. None of 549 incidents was missed or false. The 2,256 cuts that could be checked matched, and 72 could not be.
 Alerts with no `for` took a median of 2.3 s, and at most **3.4 s**. A site took 0.08 cores and at most 661 MiB, and the leader 11.1 GiB.
+
+## The target with 0.3.0
+
+**The target of a million customers under ten rules is missed.** Such a fleet is answered in time while it is calm. After a failover, or while hundreds of sites restart, keyed rules can go unanswered for minutes. No size has been shown to keep every promise on many machines.
+
+These are [two runs](every-site-restarts.md) of [the test bed](../docs/internals/testbed.md), on 160 machines of two cores with coordinators of eight. 800 sites took 126 million records a second, with TLS and fsync, 20 to 200 ms away, with 1% loss and eight sites away. One customer in 200 was judged.
+The first run had fast coordinators. The second had the last mends and slower ones, and from the kill on the hypervisor took a quarter of its leaders' time. Cells have the first, then the second.
+
+| Ten keyed rules and a plain one | Calm | Storm | Target when calm |
+|---|--:|--:|--:|
+| messages | **4.8, 5.5** | 6.1, 6.4 | 2.0 |
+| bytes | **2,870, 3,018** | 5,363, 5,446 | 1,500 |
+| the leader's cores | 2.2, 2.4 | 3.5, 3.6 | |
+
+Seven messages in ten are the leader's questions about keys near their limits, and the replies.
+
+| The longest time with no answer, s (target 2) | The plain rule | The keyed rule with no `for` | The nine with a `for` |
+|---|--:|--:|--:|
+| A cold start's first minute | 0.2, 0.2 | **3.0, 5.4** | 0.6, **5.0** |
+| Calm | 0, 0 | 0.4, 0.3 | 0, 0 |
+| A storm of 10,000 customers | 0, 0 | **9.7, 3.8** | 0.6, **3.5** |
+| The 80 s after the leader is killed | 1.5, **2.2** | **6.7, 45** | **7.1, 7.4** |
+| The 50 s after it is paused | 1.5, 2.0 | **5.5, 15** | 1.5, **27** |
+| The 80 s around its loss of power | 1.6, **2.6** | **3.1, 70** | **2.9, 58** |
+| Every site restarts, 20 every 8 s | **4.8, 10** | **24, 119** | **153, all 330** |
+
+Up to the restarts, the second run had **46 late answers and 12 wrong ones**, among 396 incidents. Eleven of those were silences of 15 to 71 s, and one was a page that was held for the wrong site. The first run, judged up to the loss of power, had **45 late answers and one such page**.
+No incident was missed or false. Their 2,287 cuts that could be checked matched, and 437 could not be. **Over 300 healthy sites were briefly called missing** in the second run. The answers during the restarts were not judged.
+
+Eight pairs each lost a member, and their input stopped for at most 0.8 s after a kill and 1.3 s after a pause. An empty member was in sync again within 40 s.
+A site took 0.09 cores and at most 846 MiB. The leader took **11.8 GiB** (target 4), and 18 while the sites restarted.

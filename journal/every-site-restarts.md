@@ -62,7 +62,7 @@ Two rules were then removed, to count the messages of the nine slow ones alone. 
 
 ## The sixth run
 
-[The page of performance](../docs/performance.md#on-many-machines) has both runs' times with no answer. Those are from the read leases in the coordinators' logs, and the polls agree within a second, except where a lease came back only for a moment.
+[The earlier figures](earlier-figures.md#the-target-with-030) have both runs' times with no answer. Those are from the read leases in the coordinators' logs, and the polls agree within a second, except where a lease came back only for a moment.
 
 **Up to the kill it was much like the fourth.** It had no wrong answer and 27 late ones, all in or after the storm. Four sites were called missing twice as the storm began. Healthy pairs changed their active member three times in 805 s, against 11 times.
 

@@ -1,6 +1,6 @@
 # One sheet of sums for a family of rules
 
-**This is not in the product.** It was built on the branch `ledger`, showed no gain in the one fair comparison, and still has a false page. Its last commit is "Record what sheets measured, and why they are not merged".
+**This is not in the product.** It showed no gain in the one fair comparison, and still has a false page. Its last commit is `16adccbb`.
 
 ## The problem
 
@@ -45,8 +45,8 @@ About 1,700 plans of the simulator had families, and most sent sheets. Of the ni
 
 ## What failed
 
-- **A last word made of debts alone.** A site that a rule no longer directs states nothing about a key at which it is calm. When such a site was lost, the others' failures paged, though the whole fleet's value was not across. On the branch a last word has the rows of the last sheet.
-- **The same after a takeover, which is still open.** The mirror has no sheets, so the store lists the roster's buckets, and a word from the mirror should then admit that it may lack their keys. That does not yet work where the store has no room for the site's word: 300 calm keys page within 45 s, where without sheets they wait for `unseen_for`. A story on the branch shows it.
+- **A last word made of debts alone.** A site that a rule no longer directs states nothing about a key at which it is calm. When such a site was lost, the others' failures paged, though the whole fleet's value was not across. There a last word has the rows of the last sheet.
+- **The same after a takeover, which is still open.** The mirror has no sheets, so the store lists the roster's buckets, and a word from the mirror should then admit that it may lack their keys. That does not yet work where the store has no room for the site's word: 300 calm keys page within 45 s, where without sheets they wait for `unseen_for`. A story in that commit shows it.
 - **A vector for each row, found by binary search.** In a profile of 63 s, finding rows took 4.7 s and writing last words 3 s. Sheets were made flat, with an index.
 - **A message for each call for sheets.** The call was made to go with an order that is sent anyway, which hardly helped: 1.477 messages became 1.474.
 

@@ -22,3 +22,5 @@ So the words do grow with the sites, but the tallies are there from the start. O
 **The fix.** [A last word costs only its site's own statements, and most keys are judged with no look at any site](../holes-and-last-words.md). Slices are charged for the sites that their keys need.
 
 **Tests.** `a_key_that_is_far_from_its_limit_needs_no_look_at_any_of_400_sites_with_holes` and `a_site_that_leaves_again_with_a_hole_takes_no_room_for_the_keys_that_it_lacks`.
+
+**It is still open at the target.** [A later run](../the-target-on-the-changed-leader.md#what-stands-in-the-way) left one slow rule without a status for 70 s, since each wave of restarts makes its round begin again.
