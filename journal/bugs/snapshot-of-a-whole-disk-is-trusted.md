@@ -14,3 +14,5 @@
 
 **What cannot be told apart.** Take a snapshot while no coordinator runs. In one history the site then takes nothing, and in the other 150 records from a shipper that has no name, or that has since restarted. The machine loses power, and starts on the snapshot.
 Every byte that the site, its shippers and the coordinators hold is the same in both. The first is every loss of power, and a doubt there would hold back the site's pages for a window. The same holds in the moment before a source's first request.
+
+The receipt was at first in the answer's body. It names the process, so a repeat after a restart got another answer than the first, and two tests on real processes failed. It is now a header.

@@ -41,7 +41,6 @@ pub struct Answer {
     #[serde(default)]
     errors: Vec<Problem>,
     pub longest_interval_ms: Option<u64>,
-    receipt: Option<String>,
     /// Whether a rule has a use for records of the weight 0.
     #[serde(default)]
     pub counts_lines: bool,
@@ -166,8 +165,10 @@ impl Shipper {
             };
             let error = match self.call(ANSWER_TIMEOUT, request).await {
                 Ok(response) => {
-                    if let Some(answer) = read::<Answer>(response).await {
-                        self.receipt.clone_from(&answer.receipt);
+                    let receipt = response.headers().get("safezone-receipt");
+                    let receipt = receipt.and_then(|it| it.to_str().ok()).map(String::from);
+                    if let Some(answer) = read(response).await {
+                        self.receipt = receipt;
                         self.note_outcome(None);
                         return Ok(Reply::Taken(answer));
                     }

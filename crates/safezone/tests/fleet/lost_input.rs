@@ -70,15 +70,14 @@ async fn a_source_shows_a_site_that_its_disk_is_old_although_no_coordinator_know
         assert!(std::process::Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
         cluster.restart(site).await.unwrap();
         let post = cluster.http().post(format!("{}/v1/records?{query}", cluster.url(site)));
-        let answer: Value =
-            post.json(&json!([{"customer": "acme"}])).send().await.unwrap().json().await.unwrap();
+        let answer = post.json(&json!([{"customer": "acme"}])).send().await.unwrap();
         cluster[site].kill();
         if is_put_back {
             cluster.wipe(site).unwrap();
             std::fs::rename(&copy, &data).unwrap();
         }
         cluster.restart(site).await.unwrap();
-        let query = format!("{query}&receipt={}", answer["receipt"].as_str().unwrap());
+        let query = format!("{query}&receipt={}", answer.headers()["safezone-receipt"].to_str().unwrap());
         let post = cluster.http().post(format!("{}/v1/records?{query}", cluster.url(site)));
         post.json(&json!([{"customer": "acme"}])).send().await.unwrap().error_for_status().unwrap();
         cluster.restart(COORDINATOR).await.unwrap();

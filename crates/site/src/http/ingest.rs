@@ -61,8 +61,9 @@ pub struct Answer {
     /// in the rules' shortest window.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_interval_ms: Option<u32>,
-    /// With `source`: what to give as `receipt` with its later requests.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// With `source`: what to give as `receipt` with its later requests. It goes in a header, since it names the process,
+    /// and a repeat must get the first answer's body from any process.
+    #[serde(skip)]
     pub receipt: Option<String>,
     /// With `source`: whether a rule adds up `__line__`, and so a use for records of the weight 0.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -174,10 +175,14 @@ enum KeySource {
         (status = 507, description = "The disk is full; try again")
     )
 )]
-pub(super) async fn records(State(api): State<Arc<Api>>, request: Request) -> Result<Json<Answer>, ApiError> {
+pub(super) async fn records(
+    State(api): State<Arc<Api>>,
+    request: Request,
+) -> Result<impl axum::response::IntoResponse, ApiError> {
     let uri = request.uri().clone();
     let taken = api.take(request, Format::of_records).await;
-    taken.map(|(_, answer)| Json(answer)).map_err(|error| api.count(&uri, error))
+    let (_, mut answer) = taken.map_err(|error| api.count(&uri, error))?;
+    Ok((answer.receipt.take().map(|it| [("safezone-receipt", it)]), Json(answer)))
 }
 
 /// Takes OpenTelemetry log records (OTLP/HTTP), and answers once they are durable.

@@ -63,9 +63,14 @@ async fn a_preview_changes_nothing_and_agrees_with_its_rules_once_they_are_appli
         let firing = match found["by"] == json!([]) {
             true => Vec::from_iter(Some(status).filter(|it| it["status"] == "FIRING")),
             false => {
-                let groups =
-                    cluster.get(Node::Coordinator(0), &format!("{path}/groups?limit=100000")).await.unwrap();
-                groups["groups"].as_array().unwrap().clone()
+                // The rule is FIRING as soon as any of its groups is, and the others may follow.
+                let has_all = async || {
+                    let list =
+                        cluster.get(Node::Coordinator(0), &format!("{path}/groups?limit=100000")).await?;
+                    let groups = list["groups"].as_array().unwrap().clone();
+                    (Some(groups.len() as u64) >= found["across"].as_u64()).then_some(groups)
+                };
+                wait_until("the groups that the preview found fire", PATIENCE, has_all).await?
             }
         };
         assert!(found["proved"] == true && found["across"] == firing.len(), "{} fire: {found}", firing.len());
