@@ -44,7 +44,7 @@ pub struct Notice {
     replaces: Option<String>,
     /// With `state=stopping`: it may not come back, so it is retired after `unseen_for`.
     leaving: Option<bool>,
-    /// With `source`: the `receipt` in its last answer. A site that has started on an old copy of its disk can then tell.
+    /// With `source`: the `Safezone-Receipt` header of its last answer. A site that has started on an old copy of its disk can then tell.
     pub receipt: Option<String>,
     /// With `source`: a value of `__name__` that it reads. Give it once for each.
     #[serde(skip)]
