@@ -199,7 +199,8 @@ impl Configs {
     /// How many keys of any one rule a leader has room for under these bounds, if they are not the product's own.
     pub fn room(&self, bounds: Bounds, sites: usize) -> Option<usize> {
         // Credit is a power of two.
-        (bounds != Bounds::default()).then(|| 1 << (bounds.statements / sites).max(1).ilog2())
+        (Bounds { shared_from: Bounds::default().shared_from, ..bounds } != Bounds::default())
+            .then(|| 1 << (bounds.statements / sites).max(1).ilog2())
     }
 }
 

@@ -8,6 +8,7 @@ use std::fmt;
 use clap::ValueEnum;
 use safezone_protocol::message::FromSite;
 use safezone_protocol::store::Stored;
+use safezone_protocol::wire::SHEET_MARK;
 use safezone_protocol::{Caveat, Change, Reason, SiteId, Status};
 use safezone_rules::Subject;
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,8 @@ pub enum Sometimes {
     CloneNoticed,
     /// a retired site returns
     SiteReturns,
+    /// a site sends a sheet with the sums of several rules
+    SheetSent,
 }
 
 impl Sometimes {
@@ -80,6 +83,7 @@ impl Sometimes {
             SiteHasNoRoom | KeyGivenUp => &[Feature::Customers, Feature::Bounds],
             FiringRuleEdited | LeaseEditedInIncident => &[Feature::Edits],
             WaitingRuleEdited | LabelEditedInIncident => &[Feature::Options, Feature::Edits],
+            SheetSent => &[Feature::Customers],
             CloneNoticed => &[Feature::Clones],
         }
     }
@@ -113,6 +117,10 @@ impl Reached {
 
     pub(super) fn see_report(&mut self, site: SiteId, message: &FromSite) {
         let (FromSite::Report(report) | FromSite::Clock(_, Some(report))) = message else { return };
+        // A frame begins with its length, and this one then with more than its mark.
+        let is_sheet = |start: &[u8]| usize::from(start[0]) > SHEET_MARK.len() && start[1..] == SHEET_MARK;
+        let mut chunks = report.ledgers.iter().map(|(_, it)| &it.chunk.bytes);
+        self.note(Sometimes::SheetSent, chunks.any(|it| it.windows(1 + SHEET_MARK.len()).any(is_sheet)));
         if report.gaps.iter().any(|(_, gaps)| gaps.has(&Caveat::TooManyGroups)) {
             self.crowded.insert(site);
             self.states.insert(Sometimes::SiteHasNoRoom);
@@ -226,6 +234,7 @@ impl Coverage {
         let left_out = generator.is_dense.then_some(Sometimes::SteppedWindowFires);
         let is_drawn = |state: &&Sometimes| {
             Some(**state) != left_out
+                && (generator.has_families || **state != Sometimes::SheetSent)
                 && !state.needs().iter().any(|feature| generator.without.contains(feature))
         };
         let mut missed =

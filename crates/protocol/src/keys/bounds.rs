@@ -26,6 +26,8 @@ pub struct Bounds {
     pub slice: usize,
     /// About how many statements one step of the leader enters in its book, and how many directives it writes.
     pub changes_per_step: usize,
+    /// The rules of a family share the sums of their open keys once having those pushed would take each this many directives.
+    pub shared_from: usize,
     /// How many keyed rules are stepped side by side, each with a slice of its own. The daemon has one for each worker.
     pub lanes: usize,
     /// The bits of a key's id that make its bucket. With few, many keys share one.
@@ -48,6 +50,7 @@ impl Default for Bounds {
             commit_bytes: 3 << 20,
             slice: 4_096,
             changes_per_step: 50_000,
+            shared_from: 50_000,
             lanes: 1,
             bucket_bits: 26,
         }

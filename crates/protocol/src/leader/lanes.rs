@@ -10,6 +10,7 @@ use itertools::{Itertools, MinMaxResult};
 use super::Leader;
 use super::budget::{Budget, LEAST_PART};
 use super::rules::{Keyed, Monitored, RunningRule};
+use crate::monitor::ledger::share_sums;
 use crate::monitor::{Changes, Scope};
 use crate::outputs::outbox::Outbox;
 use crate::status::Verdict;
@@ -129,7 +130,14 @@ pub(super) struct Judging<'a> {
 
 impl Judging<'_> {
     /// Steps these rules' monitors. Keyed rules also follow the policy here.
-    pub fn judge(&self, rules: Vec<&mut RunningRule>) -> Vec<Outcome> {
+    pub fn judge(&self, mut rules: Vec<&mut RunningRule>) -> Vec<Outcome> {
+        share_storms(self.now, &mut rules);
+        let outcomes = self.step_in_lanes(rules.iter_mut().map(|it| &mut **it).collect());
+        share_storms(self.now, &mut rules);
+        outcomes
+    }
+
+    fn step_in_lanes(&self, rules: Vec<&mut RunningRule>) -> Vec<Outcome> {
         let now = self.now;
         let provers =
             rules.iter().flat_map(|it| &it.monitored).filter_map(|it| Some(it.keyed()?.monitor.prover()));
@@ -168,6 +176,12 @@ impl Judging<'_> {
             outcome
         })
     }
+}
+
+/// Lets the rules of each family have the sums that they all need from one sheet.
+fn share_storms(now: Now, running: &mut [&mut RunningRule]) {
+    let monitored = running.iter_mut().flat_map(|running| &mut running.monitored);
+    share_sums(now, monitored.filter_map(|it| Some((it.scope, &mut it.keyed_mut()?.monitor))));
 }
 
 impl Outcome {

@@ -146,6 +146,10 @@ struct Generator {
     /// Give every seed customers, and rules that count their distinct clients
     #[arg(long, conflicts_with_all = ["still", "like"])]
     distinct: bool,
+    // Off by default, so that each seed stays the plan that it was. journal/families.md has what it found.
+    /// Give every seed customers, and several slow rules that share the sums of even a single key
+    #[arg(long, conflicts_with_all = ["still", "like"])]
+    families: bool,
     // Off by default, so that each seed stays the plan that it was. journal/query-faults.md has what it found.
     /// Ask for queries and previews throughout every seed, and judge their answers
     #[arg(long, conflicts_with = "like")]
@@ -192,6 +196,7 @@ impl Generator {
             has_checkpoints: self.checkpoints,
             has_pairs: self.pairs,
             has_distinct: self.distinct,
+            has_families: self.families,
             has_queries: self.queries,
             has_errands: self.errands,
             without: self.without.clone(),

@@ -11,6 +11,7 @@ mod customers;
 mod dice;
 mod distinct;
 mod edits;
+mod families;
 mod options;
 mod pairs;
 mod patience;
@@ -97,6 +98,8 @@ pub struct Generator {
     pub has_pairs: bool,
     /// Whether every seed has customers, and rules that count their distinct clients.
     pub has_distinct: bool,
+    /// Whether every seed has customers, and several slow rules that share their sums.
+    pub has_families: bool,
     /// See [`Plan::has_queries`].
     pub has_queries: bool,
     /// See [`Plan::errand_ms`].
@@ -132,6 +135,7 @@ impl Generator {
             ("checkpoints", self.has_checkpoints),
             ("pairs", self.has_pairs),
             ("distinct", self.has_distinct),
+            ("families", self.has_families),
             ("queries", self.has_queries),
             ("errands", self.has_errands),
         ];
@@ -144,7 +148,10 @@ impl Generator {
         let plan =
             Plan { shippers: self.has_sources.then_some(shippers), ..self.draw_with_default_patience(seed) };
         let errand_ms = self.has_errands.then(|| super::work::draw_errand_ms(seed));
-        let plan = Plan { has_queries: self.has_queries, errand_ms, ..plan };
+        let mut plan = Plan { has_queries: self.has_queries, errand_ms, ..plan };
+        if self.has_families {
+            plan.bounds.shared_from = families::shared_from(&plan);
+        }
         let plan = if self.has_pairs { pairs::add(plan) } else { plan };
         // Data that stand still show nothing once a site has run out.
         if self.is_still || self.without.contains(&Feature::UnseenFor) { plan } else { patience::add(plan) }
@@ -193,6 +200,7 @@ impl Generator {
             has_customers
                 || is_crowded
                 || self.has_distinct
+                || self.has_families
                 || self.has_tables
                 || self.has_successions
                 || self.is_dense,
@@ -214,6 +222,9 @@ impl Generator {
         }
         if self.has_distinct {
             distinct::add(&mut plan, &mut config);
+        }
+        if self.has_families {
+            families::add(&plan, &mut config);
         }
         plan.rules = config.parse().expect("the drawn rules are valid");
         if has_customers && has_bounds && rolls.one_in(2) {
@@ -289,6 +300,9 @@ impl Generator {
         let absences = Churn::add(dice.fork(), &mut plan, &mut config, has_options, pace);
         if self.has_distinct {
             distinct::add(&mut plan, &mut config);
+        }
+        if self.has_families {
+            families::add(&plan, &mut config);
         }
         plan.rules = config.parse().expect("the drawn rules are valid");
 

@@ -12,6 +12,7 @@ mod limits;
 pub(crate) mod own_limits;
 mod packed;
 mod rows;
+pub(crate) mod sheet;
 mod statement;
 mod table;
 mod transcript;
@@ -137,8 +138,8 @@ pub enum Request {
     },
     /// A full site is to keep room for these keys too. It is not answered.
     Reserve(Vec<GroupKey>),
-    /// What follows it in the stream is a change of the keys' own limits, in bytes of its own. It waits for no tick, and
-    /// for no other request.
+    /// What follows it in the stream has bytes of its own, and waits for no other request. That is a change of the keys' own
+    /// limits or, under a rule that has no table, a request for a sheet.
     Limits,
     /// Answered at once, by ids. The frames that the site has written meanwhile wait for those.
     Spell(Spelling),

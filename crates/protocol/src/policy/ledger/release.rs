@@ -88,8 +88,8 @@ impl Releases {
         }
         let (prover, mut work) = (monitor.prover(), 0);
         let (book, crew) = (prover.book(), prover.crew());
-        let mut rest =
-            book.fetching(prover.pushed().range(self.next..).copied(), |bucket| *bucket).peekable();
+        let rest = prover.pushed().range(self.next..).copied().filter(|it| !prover.is_on_roster(*it));
+        let mut rest = book.fetching(rest, |bucket| *bucket).peekable();
         let (most, mut slice) =
             (self.cells_left.clamp(CELLS_PER_STEP, crew.statements.max(CELLS_PER_STEP)), Vec::new());
         while let Some(bucket) = rest.next_if(|_| work < most) {

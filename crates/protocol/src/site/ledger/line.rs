@@ -1,15 +1,14 @@
 //! A site's end of one stream: its bytes, its codec, and the transcript from which a new leader can take it over.
 
-use crate::message::ledger::{
-    Entry, Frame, Layout, LimitsChange, Request, Resumption, StreamMark, Transcript,
-};
+use crate::message::ledger::{Entry, Frame, Layout, Request, Resumption, StreamMark, Transcript};
 use crate::message::stream::{Malformed, Stream};
 use crate::wire::ledger::SiteCodec;
 
 /// What the leader has written.
 pub(super) enum LeadersLine {
     Request(Request),
-    Limits(LimitsChange),
+    /// What has followed a [`Request::Limits`].
+    Aside(Vec<u8>),
 }
 
 #[derive(Clone, Debug)]
@@ -18,7 +17,7 @@ pub(super) struct SiteLine {
     layout: Layout,
     codec: SiteCodec,
     transcript: Transcript,
-    /// Whether the next frame is a change of the limits.
+    /// Whether the next frame follows a [`Request::Limits`].
     expects_limits: bool,
     /// Whether requests are still [early](Entry::EarlyRequest). An empty one ends that.
     is_early: bool,
@@ -55,7 +54,7 @@ impl SiteLine {
     pub fn read(&mut self) -> Result<Option<LeadersLine>, Malformed> {
         while let Some(bytes) = self.stream.read()? {
             if std::mem::take(&mut self.expects_limits) {
-                return Ok(Some(LeadersLine::Limits(LimitsChange::decode(&bytes)?)));
+                return Ok(Some(LeadersLine::Aside(bytes)));
             }
             if self.is_early && bytes.is_empty() {
                 self.is_early = false;

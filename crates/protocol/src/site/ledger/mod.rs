@@ -9,6 +9,7 @@ mod limits;
 mod line;
 mod screen;
 mod sender;
+mod sheets;
 mod spared;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use self::ids::KeyIds;
 use self::sender::{Sender, SumsSource};
+use self::sheets::has_siblings;
 use super::history::{self, History};
 use crate::message::ledger::{Hashing, LedgerReport};
 use crate::message::{Order, RuleIndex};
@@ -88,6 +90,7 @@ impl Running {
         self.sender.advance(&mut SumsSource {
             index,
             rule: &self.rules.rules()[index],
+            rules: &self.rules,
             history,
             sealed,
             ids,
@@ -150,7 +153,10 @@ impl Ledgers {
         for (index, order) in &order.ledgers {
             let rule = rules.rules().get(*index).filter(|rule| rule.is_keyed() && order.terms.interval > 0);
             let Some(rule) = rule else { continue };
-            let mut sender = match self.streams.remove(&(asker, rule.fingerprint)) {
+            let old = self.streams.remove(&(asker, rule.fingerprint));
+            let is_new =
+                old.as_ref().is_none_or(|it| it.sender.id != order.stream || !Arc::ptr_eq(&it.rules, rules));
+            let mut sender = match old {
                 Some(old) if old.sender.id == order.stream => old.sender,
                 Some(old) if old.sender.id > order.stream && !old.is_paused => {
                     ordered.insert((asker, rule.fingerprint), old);
@@ -171,6 +177,9 @@ impl Ledgers {
                 }
             };
             sender.follow(order, self.bounds);
+            if is_new && has_siblings(rule, rules) {
+                sender.offer_sheets();
+            }
             let stream = Running { rules: Arc::clone(rules), index: *index, sender, is_paused: false };
             ordered.insert((asker, rule.fingerprint), stream);
         }

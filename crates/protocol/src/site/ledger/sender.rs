@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use safezone_rules::{GroupKey, Rule};
+use safezone_rules::{GroupKey, Rule, RuleSet};
 
 use super::Urgency;
 use super::book::SiteBook;
@@ -12,8 +12,10 @@ use super::ids::KeyIds;
 use super::kept::Kept;
 use super::limits::{KnownLimits, Outcome};
 use super::line::{LeadersLine, SiteLine};
+use super::sheets::Sheets;
 use super::spared::Spared;
 use crate::message::RuleIndex;
+use crate::message::ledger::sheet::SheetRequest;
 use crate::message::ledger::{
     Answer, Bucket, Chunk, Direction, Entry, Frame, LEAST_PIECE, Layout, LedgerOrder, LedgerReport,
     LimitsChange, MAX_RESERVED, Reply, Request, Resumption, StreamId, Terms, Update, Window,
@@ -21,7 +23,7 @@ use crate::message::ledger::{
 use crate::message::stream::Malformed;
 use crate::site::history::{History, SealedTable};
 use crate::timing::BEAT_TICKS;
-use crate::{Bounds, Tick};
+use crate::{Bounds, Tick, wire};
 
 /// A site that is more judged ticks behind than this skips to its latest.
 const MOST_BEHIND: u64 = 4;
@@ -45,6 +47,7 @@ const STATEMENT_BYTES: usize = 8;
 pub(super) struct SumsSource<'a> {
     pub index: RuleIndex,
     pub rule: &'a Rule,
+    pub rules: &'a RuleSet,
     pub history: &'a History,
     pub sealed: Tick,
     pub ids: &'a mut KeyIds,
@@ -84,6 +87,8 @@ pub(super) struct Sender {
     part_size: Option<usize>,
     pub kept: Kept,
     requests: VecDeque<Request>,
+    /// A rule with a table has none.
+    sheets: Option<Sheets>,
     /// The last tick that was checked, and the site's own window there.
     checked: Option<(Tick, Window)>,
     /// The last update that was written, without its changes.
@@ -129,6 +134,7 @@ impl Sender {
             part_size: None,
             kept: Kept::default(),
             requests: VecDeque::new(),
+            sheets: rule.table.is_none().then(Sheets::default),
             checked: None,
             said: None,
             has_new_limits: false,
@@ -153,6 +159,15 @@ impl Sender {
         self.take(&order.chunk);
     }
 
+    /// Tells the leader that it may ask for sheets.
+    pub fn offer_sheets(&mut self) {
+        if let Some((sheets, line)) = self.sheets.as_mut().zip(self.line.as_mut())
+            && !std::mem::replace(&mut sheets.are_offered, true)
+        {
+            line.stream.write(&wire::sheet::MARK);
+        }
+    }
+
     /// Takes the bytes of any order of its stream.
     pub fn take(&mut self, chunk: &Chunk) {
         if self.read(chunk).is_err() {
@@ -171,7 +186,10 @@ impl Sender {
             && let Some(heard) = line.read()?
         {
             match heard {
-                LeadersLine::Limits(change) => self.take_limits(change),
+                LeadersLine::Aside(bytes) => match &mut self.sheets {
+                    Some(sheets) => sheets.take(SheetRequest::decode(&bytes)?, self.terms.hashing)?,
+                    None => self.take_limits(LimitsChange::decode(&bytes)?),
+                },
                 LeadersLine::Request(request) => self.requests.push_back(request),
             }
         }
@@ -205,7 +223,9 @@ impl Sender {
 
     /// False if [`Self::advance`] would have nothing to do.
     pub fn may_advance(&self, sealed: Tick) -> bool {
-        !self.requests.is_empty() || self.next_tick(sealed).is_some()
+        !self.requests.is_empty()
+            || self.next_tick(sealed).is_some()
+            || self.sheets.as_ref().is_some_and(|it| it.is_due(sealed))
     }
 
     /// Deals with every request and judged tick that the history allows.
@@ -227,6 +247,12 @@ impl Sender {
             } else {
                 break;
             }
+        }
+        let (tables, ids) = ((source.rules, source.history), (&mut *source.ids, self.terms.hashing));
+        let sheet = self.sheets.as_mut().and_then(|it| it.answer(source.sealed, tables, ids));
+        if let Some((sheet, line)) = sheet.zip(self.line.as_mut()) {
+            line.stream.write(&sheet);
+            self.urgency = Urgency::Due;
         }
     }
 

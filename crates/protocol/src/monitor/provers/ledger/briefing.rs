@@ -46,7 +46,9 @@ impl LedgerProver {
         if self.pushed.len().max(self.notable.len()) > self.changes_per_step {
             return Vec::new();
         }
-        let is_needed = |bucket: &Bucket| self.notable.contains(bucket) || self.tally(*bucket).is_exact();
+        let is_needed = |bucket: &Bucket| {
+            !self.is_on_roster(*bucket) && (self.notable.contains(bucket) || self.tally(*bucket).is_exact())
+        };
         self.pushed.union(&self.notable).copied().filter(is_needed).collect()
     }
 }

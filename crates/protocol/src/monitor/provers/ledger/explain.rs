@@ -66,6 +66,9 @@ impl LedgerProver {
     /// The sums of each site of the round that pushes a key, if every site does.
     pub(super) fn pushed_parts(&self, id: KeyId) -> Option<Vec<(SiteId, Sums)>> {
         let bucket = self.hashing.bucket(id);
+        if let Some(parts) = self.family.member.parts(bucket, id) {
+            return Some(parts.collect());
+        }
         let rows = self.book.cells(bucket).filter_map(|(site, statement)| match statement {
             Statement::Pushes(rows) if self.book.counts(site) => Some((site, rows.get(id, self.dims())?)),
             _ => None,

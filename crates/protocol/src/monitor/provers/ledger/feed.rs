@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::copy::StreamCopy;
 use super::excuse::Excuse;
+use super::family::SheetLine;
 use super::grant::{Allowance, Grant};
 use super::recorder::{CatchUp, Recorder};
 use super::unread::{FrameOrigin, Unread};
@@ -14,7 +15,7 @@ use crate::message::ledger::{
     Request, Statement, StreamId, Terms, Update, Window,
 };
 use crate::message::stream::{Malformed, Stream};
-use crate::{LogId, Now, Tick};
+use crate::{LogId, Now, Tick, wire};
 use safezone_rules::GroupKey;
 
 /// Fewer bytes than this take no longer than any message.
@@ -97,6 +98,7 @@ struct Line {
     /// It is [taken](Feed::take_catch_up) before anything else is read.
     catch_up: Option<Box<CatchUp>>,
     unread: Unread,
+    sheets: SheetLine,
     asked: VecDeque<Asked>,
     /// The first changes of the next update, in order.
     parts: Vec<(Bucket, Statement)>,
@@ -153,6 +155,7 @@ impl Line {
             recorder: Recorder::new(Layout::of(terms, dims)),
             catch_up: None,
             unread: Unread::default(),
+            sheets: SheetLine::default(),
             asked,
             parts: Vec::new(),
             heard,
@@ -210,6 +213,14 @@ impl Feed {
 
     pub(super) fn has_recover_at(&self) -> bool {
         self.line.has_recover_at
+    }
+
+    pub(super) fn sheets(&self) -> &SheetLine {
+        &self.line.sheets
+    }
+
+    pub(super) fn sheets_mut(&mut self) -> &mut SheetLine {
+        &mut self.line.sheets
     }
 
     pub(super) fn recorder(&self) -> &Recorder {
@@ -483,7 +494,7 @@ impl Feed {
         section: Option<&LedgerReport>,
         affords: impl FnOnce(u64) -> bool,
     ) -> Result<(), Malformed> {
-        let Line { peer, stream, recorder, unread, catch_up, .. } = &mut self.line;
+        let Line { peer, stream, recorder, unread, catch_up, sheets, terms, .. } = &mut self.line;
         if *peer.0.get_or_insert(report.process.incarnation) != report.process.incarnation {
             return Err(Malformed);
         }
@@ -495,7 +506,10 @@ impl Feed {
         *catch_up = recorder.begin_report(self.credit, stream)?.map(Box::new);
         let origin = unread.latest_with(FrameOrigin { through: report.through, log: report.log });
         while let Some(bytes) = stream.read()? {
-            unread.push(bytes, origin);
+            match bytes.strip_prefix(&wire::sheet::MARK) {
+                Some(sheet) => sheets.take(sheet, origin.log, terms.hashing)?,
+                None => unread.push(bytes, origin),
+            }
         }
         Ok(())
     }

@@ -198,12 +198,13 @@ impl LedgerProver {
         (slot, reading.finding(self.named.key(slot), sums, keys.has_alert(slot), is_at))
     }
 
-    /// The sums that a site pushes of a key.
+    /// The sums that a site pushes of a key, or has on its sheet.
     pub(super) fn row_at(&self, site: SiteId, id: KeyId) -> Option<Sums> {
-        match self.book.cell(self.hashing.bucket(id), site)? {
+        let bucket = self.hashing.bucket(id);
+        self.family.member.row_at(site, bucket, id).unwrap_or_else(|| match self.book.cell(bucket, site)? {
             Statement::Pushes(rows) => rows.get(id, self.dims()),
             _ => None,
-        }
+        })
     }
 
     /// Takes in the keys that a round leaves out, and returns those among its findings that the last round did, and that

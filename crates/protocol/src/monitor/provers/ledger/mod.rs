@@ -12,6 +12,7 @@ mod deferral;
 mod departures;
 mod excuse;
 mod explain;
+mod family;
 mod feed;
 mod feeds;
 mod findings;
@@ -55,6 +56,7 @@ use safezone_zones::KeyZones;
 pub(crate) use self::book::Book;
 pub(crate) use self::copy::{LedgerCopy, Piece};
 use self::explain::AtHand;
+pub(crate) use self::family::share_sums;
 use self::feed::Feed;
 pub(crate) use self::grant::{Allowance, Grant};
 use self::limits::Editions;
@@ -66,6 +68,7 @@ pub(crate) use self::proof::Tally;
 use self::query::Query;
 use self::seats::Seats;
 use self::unsent::Unsent;
+use crate::message::ledger::sheet::FamilyId;
 use crate::message::ledger::{self, Bucket, Hashing};
 use crate::monitor::parts::LastWord;
 use crate::monitor::parts::rows::KeyId;
@@ -153,6 +156,7 @@ pub(crate) struct LedgerProver {
     named: Named,
     local: local_keys::LocalKeys,
     limits: Editions,
+    family: family::Family,
 
     /// The tick of the round.
     tick: Tick,
@@ -234,9 +238,12 @@ impl LedgerProver {
         let hashing = Self::hashing_in(&scope.fleet, bounds);
         let (feeds, panel, open, notable, pushed, news, answered, at_hand, taken_down, left_out) =
             Default::default();
+        // A floor cannot be under a limit that goes by a name which the leader does not know.
+        let zones = rule.condition.key_zones().filter(|_| rule.lists_limits() || !rule.has_own_limits());
+        let has_debts = zones.as_ref().is_some_and(|it| !it.needs_witness());
         Self {
-            // A floor cannot be under a limit that goes by a name which the leader does not know.
-            zones: rule.condition.key_zones().filter(|_| rule.lists_limits() || !rule.has_own_limits()),
+            zones,
+            family: family::Family::new(FamilyId::of(&rule, subject.lease_ms).filter(|_| has_debts), bounds),
             limits: Editions::new(&rule),
             book: Book::new(hashing, rule.condition.dims()),
             rule,
@@ -316,6 +323,7 @@ impl LedgerProver {
         let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
         let since_ms = since_ms.saturating_sub(self.departures.head_start_ms(now, tick));
         self.give_up_deferral();
+        self.suspend_loan();
         (self.tick, self.phase) = (tick, Phase::Gathering(Attempt::new(since_ms, true)));
         (self.survey, self.surveyed, self.departures) = Default::default();
         self.at_hand.forget_round();
@@ -419,6 +427,7 @@ impl LedgerProver {
 impl Prover for LedgerProver {
     fn round(&mut self, now: Now, scope: &Scope, keys: &Keys) -> Option<Round> {
         self.feeds.settle(self.tick);
+        self.family.member.note_step();
         self.find_latecomers(now, scope);
         let round = self.go_on(now, &scope.without(&self.latecomers), keys)?;
         self.taken_down.sites.retain(|site| !self.panel.has(*site));
@@ -462,6 +471,7 @@ impl Prover for LedgerProver {
             || self.inbox.has_any()
             || self.survey.is_some()
             || !self.unsent.directions.is_empty()
+            || self.has_family_work_left()
     }
 
     fn can_regroup(&self, change: &Regrouping) -> bool {
@@ -515,9 +525,8 @@ impl Prover for LedgerProver {
         let by_own_fault = |(site, since_ms): (SiteId, u64)| {
             (site, self.feeds.get(&site).map_or(since_ms, |feed| feed.excuse.put_off(since_ms)))
         };
-        Box::new(
-            self.owing().chain(self.query.iter().flat_map(|query| query.cut().awaited())).map(by_own_fault),
-        )
+        let queried = self.query.iter().flat_map(|query| query.cut().awaited());
+        Box::new(self.owing().chain(queried).chain(self.owing_sheets()).map(by_own_fault))
     }
 
     fn explain(&mut self, decisions: Vec<(Slot, &mut Decision)>, scope: &Scope) -> bool {
@@ -609,9 +618,14 @@ impl LedgerProver {
         &self.notable
     }
 
-    /// What the sites of the round state about a bucket.
+    /// What the sites of the round state about a bucket, or else have on their sheets.
     pub fn tally(&self, bucket: Bucket) -> Tally {
-        self.book.tally(bucket)
+        self.family.member.tally(bucket).unwrap_or_else(|| self.book.tally(bucket))
+    }
+
+    /// Whether the sheets of the rule's family have a bucket, so that no site need be directed about it.
+    pub fn is_on_roster(&self, bucket: Bucket) -> bool {
+        self.family.member.covers(bucket)
     }
 
     /// The kernel's number for a key, if the leader knows its name.

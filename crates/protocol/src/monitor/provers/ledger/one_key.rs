@@ -49,7 +49,8 @@ impl KeyedProver for LedgerProver {
         let bucket = self.hashing.bucket(id);
         let holds = |tick: &Tick| {
             let keeps = |site| self.feeds.get(site).is_some_and(|it| it.keeps_statement_at(bucket, *tick));
-            now.unix_ms >= tick.end_ms() + NEWS_MS
+            // A key's sums on the sheets may change while its floors stand.
+            (now.unix_ms >= tick.end_ms() + NEWS_MS && !self.is_on_roster(bucket))
                 && self.limits.hold_at(id, *tick)
                 && scope.present.iter().all(keeps)
         };

@@ -265,6 +265,9 @@ impl LedgerMonitor {
         self.ask_for_ids(now);
         let prover = &mut self.prover;
         prover.brief_next_site(now);
+        if prover.family.member.is_offering() {
+            return;
+        }
         let (is_idle, mut advised) = (prover.idle_after().is_some(), Vec::new());
         for advice in all {
             match advice {
@@ -282,7 +285,7 @@ impl LedgerMonitor {
                         ModeWish { buckets, mode, except: [].into() },
                     ));
                 }
-                LedgerAdvice::Pass if prover.pass_step() => return,
+                LedgerAdvice::Pass if prover.pass_step() => return prover.offer_open_keys(now),
                 LedgerAdvice::PushAll(is_storm) if is_idle => {
                     prover.orders.is_storm = is_storm;
                     prover.follow_terms(now);

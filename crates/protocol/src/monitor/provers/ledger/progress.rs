@@ -22,7 +22,7 @@ impl LedgerProver {
         match self.phase {
             _ if self.has_work_left() => Wait::Leader,
             _ if self.owing().any(owes_update) => Wait::Updates,
-            _ if self.owing().next().is_some() => Wait::Replies,
+            _ if self.owing().next().is_some() || self.awaits_sheets() => Wait::Replies,
             _ if self.query.is_some() => Wait::Query,
             Phase::Closed => Wait::Nothing,
             _ => Wait::Time,

@@ -110,6 +110,7 @@ impl LedgerProver {
                 self.phase = Phase::Gathering(Attempt { needs_every_reply: true, known_names, ..attempt });
             } else if !self.pass_late_round(now, attempt, &lacks, keys) {
                 self.phase = Phase::Directing(Attempt { is_judged: true, ..attempt }, lacks);
+                self.offer_open_keys(now);
                 return self.end_waits(scope, keys);
             }
             return None;
@@ -166,9 +167,11 @@ impl LedgerProver {
         !self.book.has_changed()
     }
 
-    fn marks_of(&self, bucket: Bucket, tally: &Tally) -> Marks {
+    fn marks_of(&self, bucket: Bucket, stated: &Tally) -> Marks {
+        let is_pushed = stated.has_pushers && stated.keys.iter().any(|it| it.has_rows);
+        let on_sheets = self.family.member.tally(bucket);
+        let tally = on_sheets.as_ref().unwrap_or(stated);
         let proof = self.proof_of(bucket, tally);
-        let is_pushed = tally.has_pushers && tally.keys.iter().any(|it| it.has_rows);
         let is_notable = match proof {
             Proof::Exact => tally.keys.iter().any(|key| self.is_notable(key)),
             Proof::Firing(_) => true,

@@ -248,6 +248,7 @@ impl LedgerProver {
                 self.taken_down.sites.remove(&site);
                 Some((site, feed.stated.as_ref().is_some_and(|it| it.terms.pushes_all), changes))
             }));
+            taken.iter().for_each(|(site, ..)| self.check_sheet_of(*site));
             self.book.state_all(&Vec::from_iter(taken.iter().map(|(site, all, it)| (*site, *all, &it[..]))));
             if let Phase::Directing(attempt, _) = self.phase {
                 self.phase = Phase::Gathering(attempt);
@@ -255,13 +256,13 @@ impl LedgerProver {
         }
     }
 
-    /// Has the book's totals be over the sites of the round. False if some work is left for the next step.
+    /// Has the totals be over the sites of the round. False if some work is left for the next step, or sheets are awaited.
     pub(super) fn count_over_panel(&mut self) -> bool {
         self.seat_panel();
         let is_done = self.take_down_last_words(self.crew.statements)
             && self.book.count_over(&self.panel, self.crew.statements);
         self.is_out_of_time |= !is_done;
-        is_done
+        is_done && self.borrow_sums()
     }
 
     /// The buckets that fire on floors, and in whose margin a site has a large part.
@@ -305,6 +306,7 @@ impl LedgerProver {
                 self.departures.note();
             }
             (self.panel, self.news.has_other_sites) = (panel, true);
+            self.suspend_loan();
         }
     }
 }

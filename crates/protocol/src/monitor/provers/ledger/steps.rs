@@ -128,7 +128,9 @@ impl LedgerProver {
     pub fn turn(&self) -> Option<(&[Bucket], u32)> {
         match &self.phase {
             Phase::Directing(attempt, lacks)
-                if attempt.steps <= self.cheap_steps() && lacks.newcomers.is_empty() =>
+                if attempt.steps <= self.cheap_steps()
+                    && lacks.newcomers.is_empty()
+                    && !self.family.member.is_offering() =>
             {
                 Some((&lacks.open, attempt.steps))
             }
@@ -320,8 +322,13 @@ impl LedgerProver {
             &ids,
             |(_, id)| self.hashing.bucket(*id),
             |directions, &(nth, id)| {
-                let holders = || holders(self.hashing.bucket(id));
-                let is_named = holders().any(|site| has_name(&site, id));
+                let bucket = self.hashing.bucket(id);
+                let is_stated = holders(bucket).any(|site| has_name(&site, id));
+                // A site may have the key on its sheet, and nothing to state of it.
+                let on_sheets =
+                    || self.family.member.parts(bucket, id).filter(|_| !is_stated).into_iter().flatten();
+                let holders = || holders(bucket).chain(on_sheets().map(|(site, _)| site));
+                let is_named = is_stated || on_sheets().next().is_some();
                 let will_do = |site: &SiteId| {
                     if is_named { has_name(site, id) } else { self.row_at(*site, id).is_some() }
                 };
