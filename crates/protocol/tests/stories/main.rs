@@ -12,6 +12,7 @@ mod edits_during_faults;
 mod edits_in_a_row;
 mod errands;
 mod estimates;
+mod families;
 mod floods;
 mod floors;
 mod forks;

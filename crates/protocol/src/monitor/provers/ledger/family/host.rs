@@ -10,7 +10,11 @@ use super::Call;
 use super::cut::FamilyCut;
 use super::roster::Enrolment;
 use crate::message::ledger::sheet::{Columns, MOST_COLUMNS, SheetRequest};
+use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
 use crate::{Now, SiteId, Tick};
+
+/// A call goes with any order that a site gets, or else this long before its tick ends.
+const LEAD_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS;
 
 /// To add up so many rows takes about as long as to enter one statement.
 const ROWS_FOR_A_STATEMENT: usize = 4;
@@ -23,6 +27,8 @@ pub(super) struct Host {
     cut: Option<Arc<FamilyCut>>,
     /// The sites that some rule waits for, and since when on the steady clock.
     awaited: BTreeMap<SiteId, u64>,
+    /// Whether its tick is so near that the call can no longer wait for an order to go with.
+    is_posted: bool,
     /// Whether sheets have come that it has had no time to add up.
     is_behind: bool,
 }
@@ -105,7 +111,9 @@ impl Host {
         if is_new || wanted.is_none() {
             self.awaited.clear();
         }
-        if !is_new && wanted.is_none() {
+        let is_near = now.unix_ms + LEAD_MS >= tick.end_ms();
+        let was_posted = std::mem::replace(&mut self.is_posted, is_near);
+        if !is_new && wanted.is_none() && was_posted == is_near {
             return;
         }
         let asker = family
@@ -153,10 +161,14 @@ impl Host {
                     feed.write_limits(request);
                     feed.sheets_mut().note_asked(&call);
                 });
-                match wanted {
-                    Some(tick) => host.orders.post_request(site, tick),
-                    None => host.orders.post_upkeep(site),
+            }
+            let is_unsent = host.feeds[&site].stream().has_news(u64::MAX);
+            match wanted {
+                Some(tick) if !is_asked || (is_unsent && !self.awaited.contains_key(&site)) => {
+                    host.orders.post_request(site, tick);
                 }
+                None if is_unsent && self.is_posted => host.orders.post_upkeep(site),
+                _ => {}
             }
             let since_ms = self.awaited.get(&site).filter(|_| is_asked).copied().unwrap_or(now.steady_ms);
             awaited.extend(wanted.map(|_| (site, since_ms)));
