@@ -96,6 +96,7 @@ pub(super) fn last_sums(now: Now, running: &[RunningRule], scopes: &[Scope]) -> 
         monitored.keyed().into_iter().for_each(|it| it.monitor.note_local_keys(&mut all));
         monitored.monitor().note_last_sums(now, &scopes[monitored.scope], &mut all);
         monitored.keyed().into_iter().for_each(|it| it.monitor.note_small_sites(now, &mut all));
+        monitored.keyed().into_iter().for_each(|it| it.monitor.note_roster(&mut all));
     }
     all
 }

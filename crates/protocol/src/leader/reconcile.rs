@@ -251,6 +251,7 @@ impl Reconciler<'_> {
         if let Some(Keyed { monitor, .. }) = monitored.keyed_mut() {
             monitor.recall_small_sites(now, &self.last_sums);
             monitor.recall_local_keys(now, &self.last_sums);
+            monitor.recall_roster(&self.last_sums);
         }
         monitored
     }

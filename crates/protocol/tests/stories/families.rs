@@ -80,7 +80,14 @@ fn a_storm_gives_the_same_changes_and_no_rule_has_its_keys_pushed_by_every_site(
         let told = |it: &Change| {
             let decision = it.status.decision().unwrap();
             let movers = decision.movers.len();
-            (it.rule.clone(), it.group.clone(), decision.cut.tick, decision.across, decision.sums.clone(), movers)
+            (
+                it.rule.clone(),
+                it.group.clone(),
+                decision.cut.tick,
+                decision.across,
+                decision.sums.clone(),
+                movers,
+            )
         };
         let mut changes = Vec::from_iter(of_keys(&stage).map(told));
         changes.sort();
@@ -128,7 +135,9 @@ fn a_storm_fires_in_time_whatever_befalls_its_sheets() {
         |stage| stage.lost_reports[2] = 2,
         |stage| stage.crowded = Some(2),
         |stage| stage.apply_rules(&config(&[RULES[2], RULES[1], RULES[0]])),
-        |stage| stage.apply_rules(&config(&[&RULES[0].replace("errors", "other"), RULES[0], RULES[1], RULES[2]])),
+        |stage| {
+            stage.apply_rules(&config(&[&RULES[0].replace("errors", "other"), RULES[0], RULES[1], RULES[2]]))
+        },
     ];
     for (nth, fault) in faults.into_iter().enumerate() {
         // Between rounds, just before one, and while its sheets are on their way.
@@ -167,7 +176,8 @@ fn a_site_that_has_left_is_no_part_of_a_later_finding() {
     statements_in(&mut stage, 9, FAILING);
     stage.stop(2);
     statements_in(&mut stage, 3, FAILING);
-    let partial = |it: &Change| if let Status::Uncertain { partial, .. } = &it.status { partial.clone() } else { None };
+    let partial =
+        |it: &Change| if let Status::Uncertain { partial, .. } = &it.status { partial.clone() } else { None };
     let findings = Vec::from_iter(of_keys(&stage).filter_map(partial));
     assert!(findings.len() >= RULES.len() * KEYS);
     assert!(findings.iter().all(|it| it.sums[0] / 1_000 == it.cut.inputs.len() as i128));
@@ -181,4 +191,19 @@ fn a_rule_takes_no_sums_that_its_own_tables_lack() {
     statements_in(&mut stage, 9, FAILING);
     assert_eq!(open(&stage), all_open());
     assert_eq!(stage.stored_alerts(), RULES.len() * KEYS);
+}
+
+/// Only the good records of site 2 keep the keys calm. It is asked to lend for none, so no mirror shows that.
+#[test]
+fn a_site_that_is_lost_with_the_leader_does_not_page_the_keys_that_its_sheets_kept_calm() {
+    let sibling = RULES[1].replace("0.1", "0.05");
+    let mut stage = calm(&[RULES[0], &sibling], true);
+    stage.set(0, "huge", [10_000_000, 0]);
+    statements_in(&mut stage, 4, [60, 70, 0]);
+    stage.stop(2);
+    stage.dead = Some(0);
+    (0..11).for_each(|_| storm_round(&mut stage, [60, 70, 0]));
+    assert_eq!(open(&stage), BTreeMap::new());
+    (0..12).for_each(|_| storm_round(&mut stage, [60, 70, 0]));
+    assert_eq!(open(&stage), [("degraded", KEYS), ("errors", KEYS)].into(), "once `unseen_for` is over");
 }

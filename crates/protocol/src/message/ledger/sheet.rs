@@ -16,7 +16,7 @@ pub(crate) const MOST_ON_ROSTER: usize = 1 << 16;
 pub(crate) const MOST_COLUMNS: usize = 64;
 
 /// Rules with the same one count the same records by the same keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(crate) struct FamilyId {
     records: u64,
     max_key_bytes: usize,

@@ -152,7 +152,7 @@ impl<'a> Values<'a> {
                         .is_some_and(|own| self.rule.condition.count(&own) == 0)
                 };
                 return match prefer {
-                    Prefer::Words => !has_word && last.may_lack_keys,
+                    Prefer::Words => !has_word && last.may_lack(self.key),
                     // A customer that sends in batches may have had no records since.
                     Prefer::Records => !(has_word && absent.is_just_back && has_none()),
                 };
@@ -500,7 +500,7 @@ impl<'a> Values<'a> {
         let may_be_theirs = LazyCell::new(|| !self.rule.only_counts() || self.may_come_nearer(|_| true));
         let may_explain = move |it: &&'a Absent<'a>| {
             let is_first = is_retaken || it.serial > self.met;
-            let may_have_had_it = it.word.is_none_or(|word| word.may_lack_keys || it.is_of_another_rule);
+            let may_have_had_it = it.word.is_none_or(|word| word.may_lack(self.key) || it.is_of_another_rule);
             // A proof that had a site's records says nothing of the others without them.
             let is_draining = !it.is_missing && fires_on_silence(self.rule);
             (is_first || is_draining)

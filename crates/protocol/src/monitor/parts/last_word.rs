@@ -6,7 +6,7 @@ use safezone_rules::Rule;
 
 use super::SiteSums;
 use super::rows::{KeyId, Rows};
-use crate::message::ledger::Hashing;
+use crate::message::ledger::{Bucket, Hashing};
 use crate::{Caveat, Gaps, LogId, Tick};
 
 /// For so long after a site went missing, it may be all that knows of a silent key.
@@ -24,6 +24,16 @@ pub(crate) enum Origin {
     /// It was stored some seconds before its site left. Sites lend floors as those are needed, so it may lack the one that
     /// kept a key calm. Its floors and omissions do not show that the other sites were calm without it.
     Store,
+}
+
+/// The keys that an earlier leader had a site's sums of, although the site's statements need not show that.
+#[derive(Clone, Debug, Default)]
+pub(crate) enum Unstated {
+    #[default]
+    None,
+    /// Those of these buckets, which are in order.
+    In(Hashing, Arc<[Bucket]>),
+    Any,
 }
 
 /// The last that a prover had of one site.
@@ -49,6 +59,8 @@ pub(crate) struct LastWord {
     pub nameless_debts: Option<(Hashing, Rows<f64>)>,
     /// Whether the site may have been a witness for keys that it says nothing of.
     pub may_lack_keys: bool,
+    /// The keys that it may have kept calm in the same way. Only whether there are any is stored.
+    pub unstated: Unstated,
     /// Whether it had sent the sums of only the keys that it was asked for.
     pub is_of_some_keys: bool,
     /// The same keys' sums over the sites at hand, if the rule fires on silence.
@@ -63,6 +75,16 @@ pub(crate) struct LastWord {
 }
 
 impl LastWord {
+    /// Whether the site may have had a part in a key's proof, although this says nothing of the key.
+    pub fn may_lack(&self, key: KeyId) -> bool {
+        self.may_lack_keys
+            || match &self.unstated {
+                Unstated::None => false,
+                Unstated::In(hashing, buckets) => buckets.binary_search(&hashing.bucket(key)).is_ok(),
+                Unstated::Any => true,
+            }
+    }
+
     /// Its part of the totals in the words of sites that left before it. Its own fall since then is none of the sites at hand.
     pub fn part_of_totals(&self, key: KeyId) -> Option<&[i128]> {
         self.earlier.get(key).max(self.sums.get(key))

@@ -8,7 +8,7 @@ mod site_sums;
 
 pub use self::evidence::may_fire_on_silence;
 pub(super) use self::last_word::memory_ticks;
-pub(crate) use self::last_word::{LastWord, Origin};
+pub(crate) use self::last_word::{LastWord, Origin, Unstated};
 pub(crate) use self::site_sums::SiteSums;
 use crate::SiteId;
 

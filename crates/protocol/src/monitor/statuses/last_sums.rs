@@ -11,8 +11,9 @@ use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
 use super::{Monitor, Prover};
+use crate::message::ledger::Bucket;
 use crate::monitor::parts::rows::{Rows, add_scaled};
-use crate::monitor::parts::{LastWord, Origin, SiteSums, may_fire_on_silence};
+use crate::monitor::parts::{LastWord, Origin, SiteSums, Unstated, may_fire_on_silence};
 use crate::monitor::scope::Scope;
 use crate::store::generation::scope_digest;
 use crate::timing::ABSENCE_TICKS;
@@ -20,6 +21,9 @@ use crate::{LogId, Now, SiteId, Tick};
 
 /// What all rules together may take in the store. A site takes about 20 bytes, or as many for each key.
 const STORED_BYTES: usize = 256 << 10;
+
+/// The lists of all rosters may take this much on top. A bucket takes 4 bytes.
+const ROSTER_BYTES: usize = 128 << 10;
 
 /// No last word is of more rows of sums than this, nor are the sites at hand of all rules together.
 const ROWS_MAX: usize = 10_000;
@@ -72,6 +76,8 @@ enum Entry {
     NamesAtHand(SiteId, Vec<Vec<u8>>),
     /// The sites whose words [lack a whole past](LastWord::had_whole_past), and those whose words are [of the store](Origin::Store).
     Doubts(Vec<SiteId>, Vec<SiteId>),
+    /// The buckets on the roster of a family, or `None` if they are too many to list. See [`Unstated`].
+    Roster(Option<BTreeSet<Bucket>>),
 }
 
 impl Entry {
@@ -106,7 +112,8 @@ pub(crate) struct LastSums {
 impl Word {
     fn of(site: SiteId, word: &LastWord, tick: Tick) -> (Self, Details) {
         let (age, totals_after) = (tick.since(word.tick), word.totals_tick.since(word.tick));
-        let LastWord { sums, totals, may_lack_keys, floors, earlier, .. } = word.clone();
+        let LastWord { sums, totals, may_lack_keys, floors, earlier, unstated, .. } = word.clone();
+        let may_lack_keys = may_lack_keys || !matches!(unstated, Unstated::None);
         (
             Self { site, age, sums: sums.iter().collect(), totals, totals_after, may_lack_keys },
             Details { floors, with_refused: None, earlier },
@@ -164,7 +171,8 @@ impl LastSums {
     pub fn encode(&self) -> Arc<[u8]> {
         let entries =
             self.entries.iter().flat_map(|(digest, entries)| entries.iter().map(move |it| (digest, it)));
-        let mut encoded = Vec::from_iter(entries.filter_map(|it| {
+        let (rosters, entries): (Vec<_>, Vec<_>) = entries.partition(|it| matches!(it.1, Entry::Roster(_)));
+        let mut encoded = Vec::from_iter(entries.into_iter().filter_map(|it| {
             // A coordinator stops reading at an entry that its release does not know.
             let is_spare = (matches!(it.1, Entry::Doubts(..)), matches!(it.1, Entry::NamesAtHand(..)));
             Some((
@@ -178,6 +186,17 @@ impl LastSums {
             if all.len() + bytes.len() <= STORED_BYTES {
                 all.extend(bytes);
             }
+        }
+        // No roster may be left out, since that would make a word say too much.
+        let most = all.len() + ROSTER_BYTES;
+        for (digest, roster) in rosters {
+            let listed =
+                postcard::to_allocvec(&(digest, roster)).ok().filter(|it| all.len() + it.len() <= most);
+            all.extend(
+                listed
+                    .or_else(|| postcard::to_allocvec(&(digest, Entry::Roster(None))).ok())
+                    .unwrap_or_default(),
+            );
         }
         all.into()
     }
@@ -194,6 +213,24 @@ impl LastSums {
             Entry::Small(tick, sites) if now.tick().0.abs_diff(tick.0) < ABSENCE_TICKS => Some(&sites[..]),
             _ => None,
         })
+    }
+
+    /// Adds to the buckets of a family.
+    pub(in crate::monitor) fn note_roster(&mut self, digest: u64, buckets: Option<BTreeSet<Bucket>>) {
+        let entries = self.entries.entry(digest).or_default();
+        let all = match entries.pop() {
+            Some(Entry::Roster(old)) => old.zip(buckets).map(|(old, new)| &old | &new),
+            _ => buckets,
+        };
+        entries.push(Entry::Roster(all));
+    }
+
+    pub(in crate::monitor) fn roster(&self, digest: u64) -> Option<Option<&BTreeSet<Bucket>>> {
+        if let Entry::Roster(buckets) = self.entries.get(&digest)?.first()? {
+            Some(buckets.as_ref())
+        } else {
+            None
+        }
     }
 
     pub(in crate::monitor) fn note_names(
@@ -332,6 +369,7 @@ impl<P: Prover + ?Sized> Monitor<P> {
                 | Entry::Names(..)
                 | Entry::NamesAtHand(..)
                 | Entry::Doubts(..)
+                | Entry::Roster(..)
                 | Entry::Windows(..)
                 | Entry::NeverHeard(..)
                 | Entry::BareAbsent(..)

@@ -95,6 +95,7 @@ impl LedgerProver {
         keys: &Keys,
     ) -> Option<Round> {
         self.deserted.clear();
+        self.family.member.note_closing();
         if self.news.has_other_sites {
             self.veterans = self.panel.sites().iter().map(|site| (*site, self.feeds[site].id())).collect();
         }

@@ -7,9 +7,10 @@ use itertools::Itertools;
 use safezone_zones::KeyZones;
 
 use super::LedgerProver;
+use super::family::LastSheets;
 use crate::message::ledger::{Bucket, KeyId, Statement, Sums, Terms};
 use crate::monitor::parts::rows::Rows;
-use crate::monitor::parts::{LastWord, Origin, SiteSums, may_fire_on_silence};
+use crate::monitor::parts::{LastWord, Origin, SiteSums, Unstated, may_fire_on_silence};
 use crate::sums::add_up;
 use crate::{Caveat, SiteId, Tick};
 
@@ -72,7 +73,7 @@ impl LedgerProver {
             let keys =
                 self.feeds.get(site).and_then(|feed| feed.keys()).filter(|_| may_fire_on_silence(&self.rule));
             let without_records = if self.was_away_all_term(*site) { 0 } else { of_note };
-            (keys.unwrap_or(self.book.held_by(*site) + without_records), *site)
+            (keys.unwrap_or(self.cost_of_last_word(*site) + without_records), *site)
         };
         let mut sizes = Vec::from_iter(self.panel.sites().iter().map(size));
         sizes.sort_unstable();
@@ -91,7 +92,7 @@ impl LedgerProver {
 
     /// In statements.
     pub(super) fn cost_of_last_word(&self, site: SiteId) -> usize {
-        self.book.held_by(site)
+        self.book.held_by(site) + self.last_sheets(site).len()
     }
 
     /// Such a site gets its word as a takeover begins, when the book has nothing to say of the keys of note.
@@ -117,13 +118,18 @@ impl LedgerProver {
         let all = Vec::from_iter(self.named.of_note().sorted_unstable());
         let (mut pushed_by_all, mut pushed_by_some, mut all_sites) = (Vec::new(), Vec::new(), Vec::new());
         for &id in self.book.fetching(all.iter(), |id| self.hashing.bucket(**id)) {
-            let tally = self.tally(self.hashing.bucket(id));
+            let bucket = self.hashing.bucket(id);
+            let tally = self.book.tally(bucket);
             if tally.is_exact() {
                 pushed_by_all.push(id);
-                all_sites.extend(tally.keys.into_iter().find(|it| it.id == id).map(|it| (id, it.sums)));
             } else if tally.has_pushers {
                 pushed_by_some.push(id);
             }
+            let exact =
+                Some(tally).filter(|it| it.is_exact()).or_else(|| self.family.member.last_tally(bucket));
+            all_sites.extend(
+                exact.into_iter().flat_map(|it| it.keys).find(|it| it.id == id).map(|it| (id, it.sums)),
+            );
         }
         let all_sites = Rows::from_iter(all_sites).into();
         KeysOfNote { all: all.into(), pushed_by_all: pushed_by_all.into(), pushed_by_some, all_sites }
@@ -163,13 +169,18 @@ impl LedgerProver {
         let feed = self.feeds.get(&site)?;
         let stated = feed.last_stated().filter(|it| !it.window.is_blank())?;
         let Terms { pushes_all, share, .. } = stated.terms;
-        let draft = self.draft_of(site, share.fraction(), self.limits.changed_since(stated.edition));
+        let sheets = self.last_sheets(site);
+        let draft = self.draft_of(site, &sheets, share.fraction(), self.limits.changed_since(stated.edition));
         // A site learns of its loss from the leader, and takes its first sums for complete.
         let mut gaps = stated.window.gaps.clone();
         if let Some(through) = feed.lost_through.filter(|it| stated.tick < *it + self.rule.span_ticks()) {
             gaps.note(Caveat::LostInput, through);
         }
-        let asked = self.pushed_among(of_note, site, pushes_all);
+        let mut asked = self.pushed_among(of_note, site, pushes_all);
+        if !sheets.is_empty() {
+            let on_sheets = of_note.all.iter().filter(|id| sheets.cover(self.hashing.bucket(**id)));
+            asked = asked.iter().merge(on_sheets).dedup().copied().collect();
+        }
         Some(LastWord {
             all_sites: if self.book.counts(site) { of_note.all_sites.clone() } else { Arc::default() },
             tick: stated.tick,
@@ -177,6 +188,7 @@ impl LedgerProver {
             gaps,
             sums: SiteSums::new(draft.sums.into_iter().collect(), asked, self.dims()),
             may_lack_keys: !pushes_all && self.zones.as_ref().is_some_and(|it| it.needs_witness()),
+            unstated: if self.is_mirrored(site) { self.family.member.unstated() } else { Unstated::None },
             is_of_some_keys: !pushes_all,
             origin: if self.is_mirrored(site) { Origin::Mirror } else { Origin::Heard },
             totals: draft.totals.into_iter().collect(),
@@ -189,7 +201,13 @@ impl LedgerProver {
     }
 
     /// Goes through a site's statements. The limits of the `changed` buckets have been edited since, or those of any.
-    fn draft_of(&self, site: SiteId, share: f64, changed: Option<BTreeSet<Bucket>>) -> Draft {
+    fn draft_of(
+        &self,
+        site: SiteId,
+        sheets: &LastSheets<'_>,
+        share: f64,
+        changed: Option<BTreeSet<Bucket>>,
+    ) -> Draft {
         let (dims, with_totals, mut draft) = (self.dims(), may_fire_on_silence(&self.rule), Draft::default());
         // A floor that was lent under a higher limit would pass for many more records than the site had.
         let has_its_limit = |bucket| changed.as_ref().is_some_and(|it| !it.contains(&bucket));
@@ -201,7 +219,11 @@ impl LedgerProver {
             let known = usual.filter(|(usual, _)| std::ptr::eq(*usual, zones));
             (floor as f64 - known.map_or_else(|| share_in(zones), |(_, share)| share)) * zones.unit()
         };
-        for (bucket, statement) in self.book.cells_of(site) {
+        let unpushed = sheets.rows().filter(|(bucket, ..)| !self.book.pushers(*bucket)(site));
+        draft.sums.extend(unpushed.map(|(_, id, sums)| (id, sums)));
+        let says_more =
+            |(bucket, it): &(Bucket, Statement)| matches!(it, Statement::Pushes(_)) || !sheets.cover(*bucket);
+        for (bucket, statement) in self.book.cells_of(site).filter(says_more) {
             match statement {
                 Statement::Pushes(rows) => {
                     draft.sums.extend(rows.iter(dims));

@@ -549,6 +549,10 @@ impl Prover for LedgerProver {
         std::mem::take(&mut self.taken_down.words)
     }
 
+    fn take_news_of_words(&mut self) -> bool {
+        self.family.member.take_news_of_roster()
+    }
+
     fn newest_words(&self, rows: usize) -> Vec<(SiteId, LastWord)> {
         self.words_at_hand(rows)
     }

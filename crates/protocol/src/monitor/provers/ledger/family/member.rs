@@ -11,6 +11,8 @@ use super::super::feed::Stated;
 use super::super::proof::Tally;
 use super::super::{LedgerProver, Phase};
 use super::cut::FamilyCut;
+use super::line::Filed;
+use super::words::Past;
 use crate::message::ledger::sheet::{Columns, Vouching};
 use crate::message::ledger::{Bucket, KeyId, Rows, Sums};
 use crate::{Now, SiteId, Tick};
@@ -36,15 +38,16 @@ pub(in super::super) struct Member {
     lacks_site: bool,
     /// The round that has to do without any.
     forgone: Option<Tick>,
-    loan: Option<Loan>,
+    pub(super) loan: Option<Loan>,
+    pub(super) past: Past,
 }
 
 /// The sheets that it has last gone by.
 #[derive(Clone, Debug)]
-struct Loan {
+pub(super) struct Loan {
     /// As they were given, and without the sites that were not on the panel.
     given: Arc<FamilyCut>,
-    cut: Arc<FamilyCut>,
+    pub cut: Arc<FamilyCut>,
     /// The rule's place in their call.
     place: usize,
     /// The sites whose sheets still count.
@@ -54,15 +57,22 @@ struct Loan {
 }
 
 impl Loan {
-    fn columns(&self) -> &Columns {
+    pub fn columns(&self) -> &Columns {
         &self.cut.call.rules[self.place]
+    }
+
+    pub fn covers(&self, bucket: Bucket) -> bool {
+        self.cut.call.roster.place_of(bucket).is_some()
+    }
+
+    pub fn sheet_of(&self, site: SiteId) -> Option<&Filed> {
+        self.cut.sheets().get(&site)
     }
 
     /// A site's rows of a bucket, if the bucket is on the roster and the site's sheet counts.
     fn rows(&self, site: SiteId, bucket: Bucket) -> Option<Option<(&Rows, usize)>> {
-        (self.current.contains(site.index()) && self.cut.call.roster.place_of(bucket).is_some())
-            .then_some(())?;
-        let (_, sheet) = self.cut.sheets().get(&site)?;
+        (self.current.contains(site.index()) && self.covers(bucket)).then_some(())?;
+        let (_, sheet) = self.sheet_of(site)?;
         Some(sheet.rows_of(bucket).map(|rows| (rows, sheet.width)))
     }
 }
@@ -114,37 +124,15 @@ impl Member {
         self.in_force().and_then(|loan| loan.cut.tally(bucket, loan.columns()))
     }
 
-    /// The same for the sites and the tick of the last sheets, if those count for this site.
-    pub fn tally_with(&self, site: SiteId, bucket: Bucket) -> Option<Tally> {
-        let loan = self.loan.as_ref().filter(|loan| loan.current.contains(site.index()))?;
-        loan.cut.tally(bucket, loan.columns())
-    }
-
     /// Whether a bucket was on the roster of the last sheets. No site need push it then.
     pub fn covers(&self, bucket: Bucket) -> bool {
-        self.loan.as_ref().is_some_and(|loan| loan.cut.call.roster.place_of(bucket).is_some())
+        self.loan.as_ref().is_some_and(|loan| loan.covers(bucket))
     }
 
-    /// Whether a site's sheet says what it has of a bucket.
-    pub fn has_word_of(&self, site: SiteId, bucket: Bucket) -> bool {
-        self.loan.as_ref().is_some_and(|loan| loan.current.contains(site.index())) && self.covers(bucket)
-    }
-
-    /// If it does, the site's sums of a key in that bucket, unless it has no records of it.
+    /// If a site's sheet counts and has the bucket, its sums of a key, unless it has no records of that.
     pub fn row_at(&self, site: SiteId, bucket: Bucket, id: KeyId) -> Option<Option<Sums>> {
         let loan = self.loan.as_ref()?;
         Some(loan.rows(site, bucket)?.and_then(|(rows, width)| loan.columns().pick(&rows.get(id, width)?)))
-    }
-
-    /// Those of all keys on a site's sheet, if that counts.
-    pub fn rows_at(&self, site: SiteId) -> impl Iterator<Item = (KeyId, Sums)> {
-        let loan = self.loan.as_ref().filter(|loan| loan.current.contains(site.index()));
-        loan.and_then(|loan| Some((loan.columns(), &loan.cut.sheets().get(&site)?.1))).into_iter().flat_map(
-            |(columns, sheet)| {
-                let rows = sheet.rows.iter().flat_map(|(_, rows)| rows.iter(sheet.width));
-                rows.filter_map(|(id, row)| Some((id, columns.pick(&row)?)))
-            },
-        )
     }
 
     /// The sums of one key at each site of the panel that has records of it, if the sheets say.
@@ -211,7 +199,7 @@ impl LedgerProver {
         let (member, sites) = (&self.family.member, self.panel.sites());
         let Some(given) = member.given.clone().filter(|_| member.forgone != Some(self.tick)) else {
             self.suspend_loan();
-            self.family.member.loan = None;
+            self.family.member.replace_loan(None);
             return true;
         };
         if member.in_force().is_some_and(|loan| Arc::ptr_eq(&loan.given, &given)) {
@@ -239,7 +227,7 @@ impl LedgerProver {
         buckets.for_each(|bucket| self.book.change(*bucket));
         (self.survey, self.surveyed) = (None, None);
         self.family.member.forgone = loan.is_none().then_some(self.tick);
-        self.family.member.loan = loan;
+        self.family.member.replace_loan(loan);
         true
     }
 

@@ -10,6 +10,7 @@ mod host;
 mod line;
 mod member;
 mod roster;
+mod words;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use self::host::Host;
 pub(crate) use self::host::share_sums;
 pub(super) use self::line::SheetLine;
 pub(super) use self::member::Member;
+pub(super) use self::words::LastSheets;
 use crate::message::ledger::sheet::{Columns, FamilyId, Roster};
 use crate::{Bounds, Tick};
 
