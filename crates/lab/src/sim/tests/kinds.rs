@@ -94,6 +94,15 @@ fn the_first_24_fleets_that_are_queried_break_no_promise() {
 }
 
 #[test]
+fn the_first_40_fleets_whose_rules_share_their_sums_break_no_promise() {
+    let generator = Generator { has_families: true, ..Generator::default() };
+    assert_keep_the_promises(0..16, &generator);
+    assert_keep_the_promises(0..12, &Generator { is_dense: true, ..generator.clone() });
+    assert_keep_the_promises(0..6, &Generator { has_gaps: true, ..generator.clone() });
+    assert_keep_the_promises(0..6, &Generator { has_successions: true, ..generator });
+}
+
+#[test]
 fn the_first_24_fleets_that_count_distinct_clients_break_no_promise() {
     let generator = Generator { has_distinct: true, ..Generator::default() };
     assert_keep_the_promises(0..12, &generator);
