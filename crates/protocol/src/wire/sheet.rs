@@ -4,7 +4,7 @@
 
 use super::WireError;
 use super::bits::{BitReader, BitWriter, digits, unzigzag, zigzag};
-use crate::message::ledger::sheet::{Roster, Sheet, Vouching};
+use crate::message::ledger::sheet::{MOST_IN_BUCKET, MOST_ON_SHEET, Roster, Sheet, Vouching};
 use crate::message::ledger::{Bucket, Hashing, KeyId, Rows};
 
 /// A sheet begins with this. By itself it says that the site can write sheets.
@@ -14,9 +14,6 @@ pub const MARK: [u8; 9] = [0; 9];
 
 /// The digits to expect of a sum that the last sheet lacks.
 const NEW_DIGITS: u32 = 2;
-
-/// No honest bucket has more keys.
-const MOST_KEYS: u128 = 1 << 16;
 
 const OUT_OF_RANGE: WireError = WireError("a sheet has a row that was not asked for");
 
@@ -91,6 +88,7 @@ pub fn read(
     };
     let (mut reader, mut all) = (BitReader::new(bytes), Vec::with_capacity(count.min(roster.ids().len())));
     let (mut next, gap_digits, mut sums) = (0_usize, gap_digits(roster, count), vec![0; width]);
+    let mut keys_left = MOST_ON_SHEET;
     for _ in 0..count {
         let place = usize::try_from(reader.golomb(gap_digits)?).ok().and_then(|gap| next.checked_add(gap));
         let place = place.filter(|place| *place < roster.ids().len()).ok_or(OUT_OF_RANGE)?;
@@ -108,7 +106,7 @@ pub fn read(
         } else {
             match reader.golomb(0)? {
                 0 => read_sums(&mut reader, usual, &mut sums).map(|()| Rows::one(usual, &sums))?,
-                keys @ ..=MOST_KEYS => {
+                keys if keys <= MOST_IN_BUCKET as u128 => {
                     let mut rows = Vec::<(KeyId, Vec<i128>)>::new();
                     for _ in 0..keys {
                         let id = reader.bits(KeyId::BITS)? as KeyId;
@@ -123,6 +121,7 @@ pub fn read(
                 _ => return Err(OUT_OF_RANGE),
             }
         };
+        keys_left = keys_left.checked_sub(rows.ids(width).len()).ok_or(OUT_OF_RANGE)?;
         all.push((bucket, rows));
         next = place + 1;
     }

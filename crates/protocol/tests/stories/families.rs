@@ -42,6 +42,10 @@ fn storm_round(stage: &mut Stage, errors: [i128; 3]) {
     stage.run(ROUND_MS);
 }
 
+fn cut_off_site_2(stage: &mut Stage) {
+    stage.cut_off.extend((0..3).map(|coordinator| (2, coordinator)));
+}
+
 /// Too near the limit of `severe` for floors.
 const FAILING: [i128; 3] = [130; 3];
 
@@ -113,25 +117,31 @@ fn sheets_stop_once_the_storm_is_over() {
 }
 
 #[test]
-fn keys_that_go_on_firing_are_handed_back_to_floors() {
+fn keys_that_stand_still_are_handed_back_and_then_cost_nothing() {
     let mut stage = calm(&RULES, true);
-    let mut bytes_of_rounds = |rounds| {
-        let before = stage.report_bytes;
-        statements_in(&mut stage, rounds, [900; 3]);
-        (stage.report_bytes - before) / rounds
+    let bytes_of_rounds = |stage: &mut Stage, rounds: u64| {
+        let before = stage.site_bytes[2];
+        stage.run(rounds * ROUND_MS);
+        (stage.site_bytes[2] - before) / rounds as usize
     };
-    let [_, on_sheets, _, on_floors] = [10, 10, 40, 10].map(&mut bytes_of_rounds);
-    assert!(on_floors < on_sheets, "{on_floors} bytes a round, against {on_sheets}");
+    let when_calm = bytes_of_rounds(&mut stage, 5);
+    statements_in(&mut stage, 9, FAILING);
+    let [on_sheets, _, handed_back] = [10, 25, 10].map(|rounds| bytes_of_rounds(&mut stage, rounds));
+    assert!(
+        on_sheets > 2 * when_calm && 2 * when_calm > handed_back,
+        "{when_calm} {on_sheets} {handed_back}"
+    );
     assert_eq!(open(&stage), all_open());
     assert!(!stage.was_uncertain_since(5.0));
 }
 
 #[test]
 fn a_storm_fires_in_time_whatever_befalls_its_sheets() {
-    let faults: [fn(&mut Stage); 7] = [
+    let faults: [fn(&mut Stage); 8] = [
         |stage| stage.restart_with(2, true),
         |stage| stage.dead = Some(0),
         |stage| stage.stop(2),
+        cut_off_site_2,
         |stage| stage.lost_reports[2] = 2,
         |stage| stage.crowded = Some(2),
         |stage| stage.apply_rules(&config(&[RULES[2], RULES[1], RULES[0]])),
@@ -163,7 +173,7 @@ fn the_last_sheet_stands_in_for_a_failing_site_that_has_left() {
         let mut stage = calm(&RULES, true);
         statements_in(&mut stage, 9, [0, 0, 390]);
         assert_eq!(open(&stage), all_open());
-        stage.stop(2);
+        cut_off_site_2(&mut stage);
         stage.dead = takes_leader_along.then_some(0);
         (0..6).for_each(|_| storm_round(&mut stage, [0, 0, 390]));
         assert_eq!(open(&stage), all_open(), "{takes_leader_along}");
@@ -174,7 +184,7 @@ fn the_last_sheet_stands_in_for_a_failing_site_that_has_left() {
 fn a_site_that_has_left_is_no_part_of_a_later_finding() {
     let mut stage = calm(&RULES, true);
     statements_in(&mut stage, 9, FAILING);
-    stage.stop(2);
+    cut_off_site_2(&mut stage);
     statements_in(&mut stage, 3, FAILING);
     let partial =
         |it: &Change| if let Status::Uncertain { partial, .. } = &it.status { partial.clone() } else { None };
@@ -200,7 +210,7 @@ fn a_site_that_is_lost_with_the_leader_does_not_page_the_keys_that_its_sheets_ke
     let mut stage = calm(&[RULES[0], &sibling], true);
     stage.set(0, "huge", [10_000_000, 0]);
     statements_in(&mut stage, 4, [60, 70, 0]);
-    stage.stop(2);
+    cut_off_site_2(&mut stage);
     stage.dead = Some(0);
     (0..11).for_each(|_| storm_round(&mut stage, [60, 70, 0]));
     assert_eq!(open(&stage), BTreeMap::new());

@@ -15,6 +15,10 @@ pub(crate) const MOST_ON_ROSTER: usize = 1 << 16;
 /// No sheet has more sums in a row.
 pub(crate) const MOST_COLUMNS: usize = 64;
 
+/// No sheet has more keys in one bucket, or more keys in all than twice the longest roster.
+pub(crate) const MOST_IN_BUCKET: usize = 256;
+pub(crate) const MOST_ON_SHEET: usize = 2 * MOST_ON_ROSTER;
+
 /// Rules with the same one count the same records by the same keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(crate) struct FamilyId {

@@ -7,7 +7,9 @@ use safezone_rules::{Rule, RuleSet};
 
 use super::ids::KeyIds;
 use crate::Tick;
-use crate::message::ledger::sheet::{Columns, FamilyId, Roster, Sheet, SheetRequest, Vouching};
+use crate::message::ledger::sheet::{
+    Columns, FamilyId, MOST_IN_BUCKET, MOST_ON_SHEET, Roster, Sheet, SheetRequest, Vouching,
+};
 use crate::message::ledger::{Hashing, KeyId, Sums};
 use crate::message::stream::Malformed;
 use crate::site::history::History;
@@ -76,6 +78,10 @@ impl Sheets {
                 let row = wide.entry(*id).or_insert_with(|| vec![0; width]);
                 own.iter().for_each(|(dim, place)| row[*place] = sums[*dim]);
             }
+        }
+        let in_buckets = wide.keys().map(|id| hashing.bucket(*id)).dedup_with_count();
+        if wide.len() > MOST_ON_SHEET || in_buckets.into_iter().any(|(keys, _)| keys > MOST_IN_BUCKET) {
+            wide.clear();
         }
         let vouch = |(columns, found): (&Columns, Option<Found>)| {
             let picked = || wide.iter().filter_map(|(id, row)| Some((*id, columns.pick(row)?)));

@@ -100,6 +100,7 @@ impl Queue {
                 }
             } else if self.pass_on(feed) {
                 brought.statements += REPORT_STATEMENTS * usize::from(!feed.can_read());
+                brought.statements += feed.sheets_mut().take_work();
             } else {
                 break;
             }

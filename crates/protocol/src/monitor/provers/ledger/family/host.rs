@@ -6,18 +6,15 @@ use std::sync::Arc;
 use safezone_rules::Rule;
 
 use super::super::{LedgerMonitor, LedgerProver, Phase};
-use super::Call;
 use super::cut::FamilyCut;
 use super::roster::Enrolment;
+use super::{Call, ROWS_FOR_A_STATEMENT};
 use crate::message::ledger::sheet::{Columns, MOST_COLUMNS, SheetRequest};
 use crate::timing::{MAX_ROUND_TRIP_MS, MAX_SKEW_MS};
 use crate::{Now, SiteId, Tick};
 
 /// A call goes with any order that a site gets, or else this long before its tick ends.
 const LEAD_MS: u64 = MAX_SKEW_MS + MAX_ROUND_TRIP_MS;
-
-/// To add up so many rows takes about as long as to enter one statement.
-const ROWS_FOR_A_STATEMENT: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Host {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::Call;
+use super::{Call, ROWS_FOR_A_STATEMENT};
 use crate::LogId;
 use crate::message::ledger::Hashing;
 use crate::message::ledger::sheet::{Columns, Sheet};
@@ -21,6 +21,8 @@ pub(in super::super) struct SheetLine {
     pub(super) told: Option<Arc<Call>>,
     asked: VecDeque<Arc<Call>>,
     last: Option<Filed>,
+    /// The rows that have been read, and not yet counted as work.
+    rows: usize,
 }
 
 impl SheetLine {
@@ -37,6 +39,11 @@ impl SheetLine {
         *self = Self { is_able: self.is_able, ..Self::default() };
     }
 
+    /// About how many statements the sheets were the work of that have been read since the last call.
+    pub fn take_work(&mut self) -> usize {
+        std::mem::take(&mut self.rows) / ROWS_FOR_A_STATEMENT
+    }
+
     /// Takes the bytes that follow a [mark](wire::sheet::MARK).
     pub fn take(&mut self, bytes: &[u8], log: LogId, hashing: Hashing) -> Result<(), Malformed> {
         self.is_able = true;
@@ -49,6 +56,7 @@ impl SheetLine {
         let shape = (&*call.roster, Columns::width(&call.rules), hashing);
         let sheet = wire::sheet::read(bytes, shape, self.last.as_ref().map(|(_, sheet)| &**sheet));
         let sheet = sheet.ok().filter(|it| it.vouching.len() == call.rules.len()).ok_or(Malformed)?;
+        self.rows += sheet.rows.len();
         self.last = Some((log, Arc::new(sheet)));
         Ok(())
     }

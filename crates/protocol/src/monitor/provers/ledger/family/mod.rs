@@ -22,6 +22,9 @@ pub(super) use self::words::LastSheets;
 use crate::message::ledger::sheet::{Columns, FamilyId, Roster};
 use crate::{Bounds, Tick};
 
+/// To read so many rows of a sheet, or to add them up, takes about as long as one statement does.
+const ROWS_FOR_A_STATEMENT: usize = 4;
+
 /// One request for a sheet from every site.
 #[derive(Debug)]
 struct Call {
