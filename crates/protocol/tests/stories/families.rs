@@ -196,11 +196,11 @@ fn a_site_that_has_left_is_no_part_of_a_later_finding() {
 /// Its columns are all its siblings' too, and those are far across. But its own table at each site has no record.
 #[test]
 fn a_rule_takes_no_sums_that_its_own_tables_lack() {
-    let burn = "name = 'burn'\nvalue = 'min(mean(status >= 500)[5m], mean(status >= 500)[2m])'\nabove = 0.1\nfor = '30s'";
+    let burn = "name = 'burn'\nvalue = 'min(mean(status >= 500)[5m], mean(status >= 500)[2m])'\nwindow = '5m'\nabove = 0.1\nfor = '30s'";
     let mut stage = calm(&[RULES[0], RULES[1], RULES[2], burn], true);
     statements_in(&mut stage, 9, FAILING);
     assert_eq!(open(&stage), all_open());
-    assert_eq!(stage.stored_alerts(), RULES.len() * KEYS);
+    assert!(!stage.was_uncertain_since(5.0), "burn has keys across that no site can name");
 }
 
 /// Only the good records of site 2 keep the keys calm. It is asked to lend for none, so no mirror shows that.
@@ -208,7 +208,11 @@ fn a_rule_takes_no_sums_that_its_own_tables_lack() {
 fn a_site_that_is_lost_with_the_leader_does_not_page_the_keys_that_its_sheets_kept_calm() {
     let sibling = RULES[1].replace("0.1", "0.05");
     let mut stage = calm(&[RULES[0], &sibling], true);
-    stage.set(0, "huge", [10_000_000, 0]);
+    // With so many debts, the store has no room for its word.
+    for key in (0..10_001).map(|nth| format!("other-{nth}")) {
+        stage.set(0, &key, [1_000, 0]);
+        stage.set(2, &key, [1, 1]);
+    }
     statements_in(&mut stage, 4, [60, 70, 0]);
     cut_off_site_2(&mut stage);
     stage.dead = Some(0);
