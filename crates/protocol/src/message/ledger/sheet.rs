@@ -5,9 +5,9 @@
 use safezone_rules::Rule;
 use serde::{Deserialize, Serialize};
 
-use super::{Bucket, Hashing, KeyId, Rows};
+use super::{Bucket, Hashing, KeyId, Sums};
 use crate::message::stream::Malformed;
-use crate::{Span, Tick};
+use crate::{Integers, Span, Tick};
 
 /// No roster has more keys.
 pub(crate) const MOST_ON_ROSTER: usize = 1 << 16;
@@ -15,8 +15,7 @@ pub(crate) const MOST_ON_ROSTER: usize = 1 << 16;
 /// No sheet has more sums in a row.
 pub(crate) const MOST_COLUMNS: usize = 64;
 
-/// No sheet has more keys in one bucket, or more keys in all than twice the longest roster.
-pub(crate) const MOST_IN_BUCKET: usize = 256;
+/// No sheet has more keys. Some share a bucket with one of the roster.
 pub(crate) const MOST_ON_SHEET: usize = 2 * MOST_ON_ROSTER;
 
 /// Rules with the same one count the same records by the same keys.
@@ -54,8 +53,8 @@ impl Columns {
 
     /// The rule's own sums, unless they are of no record.
     #[inline]
-    pub fn pick(&self, row: &[i128]) -> Option<super::Sums> {
-        let sums = super::Sums::from_iter(self.places.iter().map(|place| row[*place]));
+    pub fn pick(&self, row: impl Fn(usize) -> i128) -> Option<Sums> {
+        let sums = Sums::from_iter(self.places.iter().copied().map(row));
         sums.iter().any(|sum| *sum != 0).then_some(sums)
     }
 }
@@ -150,29 +149,69 @@ pub(crate) enum Vouching {
     For(Option<Span>),
 }
 
-/// The answer.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The answer: a row of sums for each key that has records, in the buckets of a roster.
+#[derive(Clone, Debug)]
 pub(crate) struct Sheet {
     /// That of its request.
     pub serial: u64,
     /// For each rule of that.
     pub vouching: Vec<Vouching>,
     pub width: usize,
-    /// In order, and only the buckets of the roster that have records.
-    pub rows: Vec<(Bucket, Rows)>,
+    /// In order.
+    ids: Vec<KeyId>,
+    /// Row after row.
+    sums: Integers,
+    /// For each [`STRIDE`] of the roster's places that it has reached, the first row from there on.
+    starts: Vec<u32>,
 }
 
+/// A key is looked for among the rows of so many places of the roster.
+const STRIDE: usize = 8;
+
 impl Sheet {
-    #[inline]
-    pub fn rows_of(&self, bucket: Bucket) -> Option<&Rows> {
-        Some(&self.rows[self.rows.binary_search_by_key(&bucket, |(bucket, _)| *bucket).ok()?].1)
+    pub fn new(serial: u64, vouching: Vec<Vouching>, width: usize) -> Self {
+        Self { serial, vouching, width, ids: Vec::new(), sums: Integers::default(), starts: Vec::new() }
     }
 
-    /// Its rows, each with the place of its bucket in the roster that it is of.
-    pub fn placed(&self, roster: &Roster) -> impl Iterator<Item = (usize, &Rows)> {
-        let mut places = roster.buckets.iter().enumerate();
-        self.rows
-            .iter()
-            .map_while(move |(bucket, rows)| Some((places.find(|(_, it)| *it == bucket)?.0, rows)))
+    /// Adds a key with a higher id, whose bucket has this place in the roster.
+    #[inline]
+    pub fn push(&mut self, place: usize, id: KeyId, sums: &[i128]) {
+        let row = self.ids.len();
+        self.starts.resize(place / STRIDE + 1, u32::try_from(row).expect("rows are bounded"));
+        (row * self.width..).zip(sums).for_each(|(index, sum)| self.sums.set(index, *sum));
+        self.ids.push(id);
+    }
+
+    /// Those of its rows.
+    pub fn ids(&self) -> &[KeyId] {
+        &self.ids
+    }
+
+    #[inline]
+    pub fn sum(&self, row: usize, column: usize) -> i128 {
+        self.sums.get(row * self.width + column)
+    }
+
+    /// One rule's sums in a row, unless they are of no record.
+    #[inline]
+    pub fn pick(&self, row: usize, columns: &Columns) -> Option<Sums> {
+        columns.pick(|column| self.sum(row, column))
+    }
+
+    /// The row of a key whose bucket has this place in the roster.
+    #[inline]
+    pub fn find(&self, place: usize, id: KeyId) -> Option<usize> {
+        let first = *self.starts.get(place / STRIDE)? as usize;
+        let row = first + self.ids[first..].iter().position(|other| *other >= id)?;
+        (self.ids[row] == id).then_some(row)
+    }
+
+    /// For each row, the place of its bucket in the roster that it is of.
+    pub fn places(&self, roster: &Roster, hashing: Hashing) -> impl Iterator<Item = usize> {
+        let mut place = 0;
+        self.ids.iter().map(move |id| {
+            place += roster.buckets[place..].iter().take_while(|it| **it < hashing.bucket(*id)).count();
+            place
+        })
     }
 }

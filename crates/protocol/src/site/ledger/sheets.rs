@@ -8,7 +8,7 @@ use safezone_rules::{Rule, RuleSet};
 use super::ids::KeyIds;
 use crate::Tick;
 use crate::message::ledger::sheet::{
-    Columns, FamilyId, MOST_IN_BUCKET, MOST_ON_SHEET, Roster, Sheet, SheetRequest, Vouching,
+    Columns, FamilyId, MOST_ON_SHEET, Roster, Sheet, SheetRequest, Vouching,
 };
 use crate::message::ledger::{Hashing, KeyId, Sums};
 use crate::message::stream::Malformed;
@@ -79,21 +79,21 @@ impl Sheets {
                 own.iter().for_each(|(dim, place)| row[*place] = sums[*dim]);
             }
         }
-        let in_buckets = wide.keys().map(|id| hashing.bucket(*id)).dedup_with_count();
-        if wide.len() > MOST_ON_SHEET || in_buckets.into_iter().any(|(keys, _)| keys > MOST_IN_BUCKET) {
+        if wide.len() > MOST_ON_SHEET {
             wide.clear();
         }
         let vouch = |(columns, found): (&Columns, Option<Found>)| {
-            let picked = || wide.iter().filter_map(|(id, row)| Some((*id, columns.pick(row)?)));
+            let picked =
+                || wide.iter().filter_map(|(id, row)| Some((*id, columns.pick(|place| row[place])?)));
             found
                 .and_then(|(span, keys)| picked().eq(keys).then_some(span))
                 .map_or(Vouching::Not, Vouching::For)
         };
-        let vouching = asked.iter().zip(found).map(vouch).collect();
-        let buckets = wide.into_iter().chunk_by(|(id, _)| hashing.bucket(*id));
-        let rows = buckets.into_iter().map(|(bucket, rows)| (bucket, rows.collect())).collect();
-        let sheet = Sheet { serial, vouching, width, rows };
-        let bytes = wire::sheet::write(&sheet, &self.roster, self.last.as_ref());
+        let mut sheet = Sheet::new(serial, asked.iter().zip(found).map(vouch).collect(), width);
+        for (id, row) in wide {
+            self.roster.place_of(hashing.bucket(id)).inspect(|place| sheet.push(*place, id, &row));
+        }
+        let bytes = wire::sheet::write(&sheet, (&self.roster, hashing), self.last.as_ref());
         self.last = Some(sheet);
         Some(bytes)
     }

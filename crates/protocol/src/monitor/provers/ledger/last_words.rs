@@ -219,11 +219,8 @@ impl LedgerProver {
             let known = usual.filter(|(usual, _)| std::ptr::eq(*usual, zones));
             (floor as f64 - known.map_or_else(|| share_in(zones), |(_, share)| share)) * zones.unit()
         };
-        let unpushed = sheets.rows().filter(|(bucket, ..)| !self.book.pushers(*bucket)(site));
-        draft.sums.extend(unpushed.map(|(_, id, sums)| (id, sums)));
-        let says_more =
-            |(bucket, it): &(Bucket, Statement)| matches!(it, Statement::Pushes(_)) || !sheets.cover(*bucket);
-        for (bucket, statement) in self.book.cells_of(site).filter(says_more) {
+        draft.sums.extend(sheets.rows());
+        for (bucket, statement) in self.book.cells_of(site).filter(|(bucket, _)| !sheets.cover(*bucket)) {
             match statement {
                 Statement::Pushes(rows) => {
                     draft.sums.extend(rows.iter(dims));

@@ -323,7 +323,7 @@ impl LedgerProver {
         let since_ms = now.steady_ms + tick.end_ms().saturating_sub(now.unix_ms);
         let since_ms = since_ms.saturating_sub(self.departures.head_start_ms(now, tick));
         self.give_up_deferral();
-        self.suspend_loan();
+        self.suspend_reading();
         (self.tick, self.phase) = (tick, Phase::Gathering(Attempt::new(since_ms, true)));
         (self.survey, self.surveyed, self.departures) = Default::default();
         self.at_hand.forget_round();

@@ -262,7 +262,7 @@ impl LedgerProver {
         let is_done = self.take_down_last_words(self.crew.statements)
             && self.book.count_over(&self.panel, self.crew.statements);
         self.is_out_of_time |= !is_done;
-        is_done && self.borrow_sums()
+        is_done && self.read_sheets()
     }
 
     /// The buckets that fire on floors, and in whose margin a site has a large part.
@@ -306,7 +306,7 @@ impl LedgerProver {
                 self.departures.note();
             }
             (self.panel, self.news.has_other_sites) = (panel, true);
-            self.suspend_loan();
+            self.suspend_reading();
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::message::ledger::{Bucket, Hashing, KeyId};
 #[derive(Clone, Debug)]
 pub(super) struct FamilyCut {
     pub call: Arc<Call>,
-    hashing: Hashing,
+    pub hashing: Hashing,
     width: usize,
     sheets: BTreeMap<SiteId, Filed>,
     /// The totals of the roster's own keys, row after row…
@@ -44,15 +44,13 @@ impl FamilyCut {
     }
 
     fn shift(&mut self, sheet: &Sheet, shift: impl Fn(i128, i128) -> i128) {
-        let Self { call, width, totals, others, .. } = self;
-        for (place, rows) in sheet.placed(&call.roster) {
-            for (id, sums) in rows.iter(*width) {
-                let total = match id == call.roster.ids()[place] {
-                    true => &mut totals[place * *width..][..*width],
-                    false => others.entry(id).or_insert_with(|| vec![0; *width]),
-                };
-                total.iter_mut().zip(sums).for_each(|(total, sum)| *total = shift(*total, sum));
-            }
+        let Self { call, width, totals, others, hashing, .. } = self;
+        for (row, (place, &id)) in sheet.places(&call.roster, *hashing).zip(sheet.ids()).enumerate() {
+            let total = match id == call.roster.ids()[place] {
+                true => &mut totals[place * *width..][..*width],
+                false => others.entry(id).or_insert_with(|| vec![0; *width]),
+            };
+            (0..).zip(total).for_each(|(column, total)| *total = shift(*total, sheet.sum(row, column)));
         }
     }
 
@@ -62,7 +60,8 @@ impl FamilyCut {
         let usual = (self.call.roster.ids()[place], &self.totals[place * self.width..][..self.width]);
         let others = self.others.range(self.hashing.ids(bucket)).map(|(id, row)| (*id, &row[..]));
         let key = |(id, row): (KeyId, &[i128])| {
-            let (sums, firing) = (SmallVec::from_slice(&columns.pick(row)?), FiringTally::default());
+            let (sums, firing) =
+                (SmallVec::from_slice(&columns.pick(|place| row[place])?), FiringTally::default());
             Some(KeyTally { id, sums, has_rows: true, floors: 0, is_lent: false, firing })
         };
         let keys = [usual].into_iter().chain(others).filter_map(key).collect();

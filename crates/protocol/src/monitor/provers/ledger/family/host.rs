@@ -140,7 +140,7 @@ impl Host {
                 if cut.sheets().get(&site).is_none_or(|(_, sheet)| !Arc::ptr_eq(sheet, &filed.1)) {
                     self.is_behind |= rows_left == 0;
                     if rows_left > 0 {
-                        rows_left = rows_left.saturating_sub(filed.1.rows.len());
+                        rows_left = rows_left.saturating_sub(filed.1.ids().len());
                         Arc::make_mut(cut).set(site, Some(filed.clone()));
                     }
                 }

@@ -56,7 +56,7 @@ impl SheetLine {
         let shape = (&*call.roster, Columns::width(&call.rules), hashing);
         let sheet = wire::sheet::read(bytes, shape, self.last.as_ref().map(|(_, sheet)| &**sheet));
         let sheet = sheet.ok().filter(|it| it.vouching.len() == call.rules.len()).ok_or(Malformed)?;
-        self.rows += sheet.rows.len();
+        self.rows += sheet.ids().len();
         self.last = Some((log, Arc::new(sheet)));
         Ok(())
     }

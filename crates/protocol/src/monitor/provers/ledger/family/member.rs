@@ -14,7 +14,7 @@ use super::cut::FamilyCut;
 use super::line::Filed;
 use super::words::Past;
 use crate::message::ledger::sheet::{Columns, Vouching};
-use crate::message::ledger::{Bucket, KeyId, Rows, Sums};
+use crate::message::ledger::{Bucket, KeyId, Sums};
 use crate::{Now, SiteId, Tick};
 
 /// Keys are offered once so few cheap steps are left. Those before ask few sites, and prove most of the keys that open by chance.
@@ -38,13 +38,13 @@ pub(in super::super) struct Member {
     lacks_site: bool,
     /// The round that has to do without any.
     forgone: Option<Tick>,
-    pub(super) loan: Option<Loan>,
+    pub(super) reading: Option<Reading>,
     pub(super) past: Past,
 }
 
 /// The sheets that it has last gone by.
 #[derive(Clone, Debug)]
-pub(super) struct Loan {
+pub(super) struct Reading {
     /// As they were given, and without the sites that were not on the panel.
     given: Arc<FamilyCut>,
     pub cut: Arc<FamilyCut>,
@@ -56,7 +56,7 @@ pub(super) struct Loan {
     is_in_force: bool,
 }
 
-impl Loan {
+impl Reading {
     pub fn columns(&self) -> &Columns {
         &self.cut.call.rules[self.place]
     }
@@ -67,13 +67,6 @@ impl Loan {
 
     pub fn sheet_of(&self, site: SiteId) -> Option<&Filed> {
         self.cut.sheets().get(&site)
-    }
-
-    /// A site's rows of a bucket, if the bucket is on the roster and the site's sheet counts.
-    fn rows(&self, site: SiteId, bucket: Bucket) -> Option<Option<(&Rows, usize)>> {
-        (self.current.contains(site.index()) && self.covers(bucket)).then_some(())?;
-        let (_, sheet) = self.sheet_of(site)?;
-        Some(sheet.rows_of(bucket).map(|rows| (rows, sheet.width)))
     }
 }
 
@@ -114,32 +107,34 @@ impl Member {
         self.is_offering
     }
 
-    fn in_force(&self) -> Option<&Loan> {
-        self.loan.as_ref().filter(|loan| loan.is_in_force)
+    fn in_force(&self) -> Option<&Reading> {
+        self.reading.as_ref().filter(|reading| reading.is_in_force)
     }
 
     /// What all sites of the panel have of a bucket, if the sheets say.
     #[inline]
     pub fn tally(&self, bucket: Bucket) -> Option<Tally> {
-        self.in_force().and_then(|loan| loan.cut.tally(bucket, loan.columns()))
+        self.in_force().and_then(|reading| reading.cut.tally(bucket, reading.columns()))
     }
 
     /// Whether a bucket was on the roster of the last sheets. No site need push it then.
     pub fn covers(&self, bucket: Bucket) -> bool {
-        self.loan.as_ref().is_some_and(|loan| loan.covers(bucket))
+        self.reading.as_ref().is_some_and(|reading| reading.covers(bucket))
     }
 
     /// If a site's sheet counts and has the bucket, its sums of a key, unless it has no records of that.
     pub fn row_at(&self, site: SiteId, bucket: Bucket, id: KeyId) -> Option<Option<Sums>> {
-        let loan = self.loan.as_ref()?;
-        Some(loan.rows(site, bucket)?.and_then(|(rows, width)| loan.columns().pick(&rows.get(id, width)?)))
+        let reading = self.reading.as_ref().filter(|reading| reading.current.contains(site.index()))?;
+        let (place, (_, sheet)) = (reading.cut.call.roster.place_of(bucket)?, reading.sheet_of(site)?);
+        Some(sheet.find(place, id).and_then(|row| sheet.pick(row, reading.columns())))
     }
 
     /// The sums of one key at each site of the panel that has records of it, if the sheets say.
     pub fn parts(&self, bucket: Bucket, id: KeyId) -> Option<impl Iterator<Item = (SiteId, Sums)>> {
-        let loan = self.in_force().filter(|_| self.covers(bucket))?;
-        Some(loan.cut.sheets().iter().filter_map(move |(site, (_, sheet))| {
-            Some((*site, loan.columns().pick(&sheet.rows_of(bucket)?.get(id, sheet.width)?)?))
+        let reading = self.in_force()?;
+        let (place, sheets) = (reading.cut.call.roster.place_of(bucket)?, reading.cut.sheets().iter());
+        Some(sheets.filter_map(move |(site, (_, it))| {
+            Some((*site, it.pick(it.find(place, id)?, reading.columns())?))
         }))
     }
 }
@@ -191,18 +186,18 @@ impl LedgerProver {
 
     /// Call it once the book's totals are over the panel. It has the round go by the sheets, if they will do. False if they
     /// are awaited.
-    pub(in super::super) fn borrow_sums(&mut self) -> bool {
+    pub(in super::super) fn read_sheets(&mut self) -> bool {
         self.family.member.lacks_site = false;
         if self.awaits_sheets() {
             return false;
         }
         let (member, sites) = (&self.family.member, self.panel.sites());
         let Some(given) = member.given.clone().filter(|_| member.forgone != Some(self.tick)) else {
-            self.suspend_loan();
-            self.family.member.replace_loan(None);
+            self.suspend_reading();
+            self.family.member.replace_reading(None);
             return true;
         };
-        if member.in_force().is_some_and(|loan| Arc::ptr_eq(&loan.given, &given)) {
+        if member.in_force().is_some_and(|reading| Arc::ptr_eq(&reading.given, &given)) {
             return true;
         }
         let lacking = sites.iter().copied().find(|site| !given.sheets().contains_key(site));
@@ -214,28 +209,28 @@ impl LedgerProver {
         let will_do = |place: &usize| {
             sites.iter().all(|site| counts(&given, *place, *site, self.feeds[site].stated.as_ref()))
         };
-        let loan = place.filter(will_do).map(|place| {
+        let reading = place.filter(will_do).map(|place| {
             let mut cut = given.clone();
             for site in given.sheets().keys().filter(|site| !self.panel.has(**site)) {
                 Arc::make_mut(&mut cut).set(*site, None);
             }
             let current = sites.iter().map(|site| site.index()).collect();
-            Loan { given: given.clone(), cut, place, current, is_in_force: true }
+            Reading { given: given.clone(), cut, place, current, is_in_force: true }
         });
-        self.suspend_loan();
-        let buckets = loan.iter().flat_map(|loan| loan.cut.call.roster.buckets());
+        self.suspend_reading();
+        let buckets = reading.iter().flat_map(|reading| reading.cut.call.roster.buckets());
         buckets.for_each(|bucket| self.book.change(*bucket));
         (self.survey, self.surveyed) = (None, None);
-        self.family.member.forgone = loan.is_none().then_some(self.tick);
-        self.family.member.replace_loan(loan);
+        self.family.member.forgone = reading.is_none().then_some(self.tick);
+        self.family.member.replace_reading(reading);
         true
     }
 
     /// The sheets' totals no longer count, so their buckets are judged again.
-    pub(in super::super) fn suspend_loan(&mut self) {
-        if let Some(loan) = self.family.member.loan.as_mut().filter(|loan| loan.is_in_force) {
-            loan.is_in_force = false;
-            loan.cut.call.roster.buckets().iter().for_each(|bucket| self.book.change(*bucket));
+    pub(in super::super) fn suspend_reading(&mut self) {
+        if let Some(reading) = self.family.member.reading.as_mut().filter(|reading| reading.is_in_force) {
+            reading.is_in_force = false;
+            reading.cut.call.roster.buckets().iter().for_each(|bucket| self.book.change(*bucket));
             self.at_hand.forget_round();
         }
     }
@@ -243,11 +238,12 @@ impl LedgerProver {
     /// Call it when a site has stated something.
     pub(in super::super) fn check_sheet_of(&mut self, site: SiteId) {
         let stated = self.feeds.get(&site).and_then(|feed| feed.stated.as_ref());
-        if let Some(loan) = self.family.member.loan.as_mut().filter(|it| it.current.contains(site.index()))
-            && !counts(&loan.cut, loan.place, site, stated)
+        if let Some(reading) =
+            self.family.member.reading.as_mut().filter(|it| it.current.contains(site.index()))
+            && !counts(&reading.cut, reading.place, site, stated)
         {
-            loan.current.remove(site.index());
-            self.suspend_loan();
+            reading.current.remove(site.index());
+            self.suspend_reading();
         }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::super::proof::Tally;
 use super::super::{LedgerMonitor, LedgerProver};
-use super::member::{Loan, Member};
+use super::member::{Member, Reading};
 use crate::SiteId;
 use crate::message::ledger::sheet::Sheet;
 use crate::message::ledger::{Bucket, KeyId, Sums};
@@ -19,7 +19,7 @@ use crate::monitor::statuses::LastSums;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Past {
     /// The sheets of the last round that has closed, once the open one goes by others or by none.
-    loan: Option<Loan>,
+    reading: Option<Reading>,
     /// What was on the roster under an earlier leader, until a round has closed.
     inherited: Unstated,
     /// Whether the store's list may lack some buckets.
@@ -27,7 +27,7 @@ pub(super) struct Past {
 }
 
 /// The sheets of one site that its word goes by, the latest first.
-pub(in super::super) struct LastSheets<'a>(Vec<(&'a Loan, &'a Sheet)>);
+pub(in super::super) struct LastSheets<'a>(Vec<(&'a Reading, &'a Sheet)>);
 
 impl LastSheets<'_> {
     pub fn is_empty(&self) -> bool {
@@ -36,40 +36,40 @@ impl LastSheets<'_> {
 
     /// Whether they say what the site had of a bucket.
     pub fn cover(&self, bucket: Bucket) -> bool {
-        self.0.iter().any(|(loan, _)| loan.covers(bucket))
+        self.0.iter().any(|(reading, _)| reading.covers(bucket))
     }
 
     pub fn len(&self) -> usize {
-        self.0.iter().map(|(_, sheet)| sheet.rows.len()).sum()
+        self.0.iter().map(|(_, sheet)| sheet.ids().len()).sum()
     }
 
     /// The keys that it had records of.
-    pub fn rows(&self) -> impl Iterator<Item = (Bucket, KeyId, Sums)> {
-        self.0.iter().enumerate().flat_map(move |(nth, (loan, sheet))| {
-            let is_latest = move |bucket: Bucket| !self.0[..nth].iter().any(|(it, _)| it.covers(bucket));
-            sheet.rows.iter().filter(move |(bucket, _)| is_latest(*bucket)).flat_map(|(bucket, rows)| {
-                rows.iter(sheet.width).filter_map(|(id, row)| Some((*bucket, id, loan.columns().pick(&row)?)))
-            })
+    pub fn rows(&self) -> impl Iterator<Item = (KeyId, Sums)> {
+        self.0.iter().enumerate().flat_map(move |(nth, (reading, sheet))| {
+            let is_latest =
+                move |id| !self.0[..nth].iter().any(|(it, _)| it.covers(it.cut.hashing.bucket(id)));
+            let rows = sheet.ids().iter().enumerate().filter(move |(_, id)| is_latest(**id));
+            rows.filter_map(|(row, id)| Some((*id, sheet.pick(row, reading.columns())?)))
         })
     }
 }
 
 impl Member {
-    fn loans(&self) -> impl Iterator<Item = &Loan> {
-        self.loan.iter().chain(&self.past.loan)
+    fn readings(&self) -> impl Iterator<Item = &Reading> {
+        self.reading.iter().chain(&self.past.reading)
     }
 
-    pub(super) fn replace_loan(&mut self, loan: Option<Loan>) {
-        let is_listed = |bucket: &Bucket| self.loan.as_ref().is_some_and(|it| it.covers(*bucket));
+    pub(super) fn replace_reading(&mut self, reading: Option<Reading>) {
+        let is_listed = |bucket: &Bucket| self.reading.as_ref().is_some_and(|it| it.covers(*bucket));
         self.past.has_news |=
-            loan.as_ref().is_some_and(|it| !it.cut.call.roster.buckets().iter().all(is_listed));
-        let old = std::mem::replace(&mut self.loan, loan);
-        self.past.loan = self.past.loan.take().or(old);
+            reading.as_ref().is_some_and(|it| !it.cut.call.roster.buckets().iter().all(is_listed));
+        let old = std::mem::replace(&mut self.reading, reading);
+        self.past.reading = self.past.reading.take().or(old);
     }
 
     /// Every key is settled again, by the rule's own statements or by the latest sheets.
     pub fn note_closing(&mut self) {
-        (self.past.loan, self.past.inherited) = Default::default();
+        (self.past.reading, self.past.inherited) = Default::default();
     }
 
     pub fn take_news_of_roster(&mut self) -> bool {
@@ -78,7 +78,7 @@ impl Member {
 
     /// What all sites had of a bucket on the last sheets that have it.
     pub fn last_tally(&self, bucket: Bucket) -> Option<Tally> {
-        self.loans().find_map(|loan| loan.cut.tally(bucket, loan.columns()))
+        self.readings().find_map(|reading| reading.cut.tally(bucket, reading.columns()))
     }
 
     /// The keys that a word from the mirror may lack.
@@ -92,8 +92,10 @@ impl LedgerProver {
     pub(in super::super) fn last_sheets(&self, site: SiteId) -> LastSheets<'_> {
         let stated = self.feeds.get(&site).and_then(|feed| feed.stated.as_ref());
         let log = stated.filter(|it| !it.terms.pushes_all).map(|it| it.log);
-        let sheet = |loan| Some((loan, &*Loan::sheet_of(loan, site).filter(|(its, _)| Some(*its) == log)?.1));
-        LastSheets(self.family.member.loans().filter_map(sheet).collect())
+        let sheet = |reading| {
+            Some((reading, &*Reading::sheet_of(reading, site).filter(|(its, _)| Some(*its) == log)?.1))
+        };
+        LastSheets(self.family.member.readings().filter_map(sheet).collect())
     }
 
     fn digest_of_family(&self, labels: &crate::Group) -> Option<u64> {
@@ -105,7 +107,7 @@ impl LedgerProver {
 impl LedgerMonitor {
     pub fn note_roster(&self, all: &mut LastSums) {
         let member = &self.prover.family.member;
-        let rosters = member.loans().flat_map(|loan| loan.cut.call.roster.buckets());
+        let rosters = member.readings().flat_map(|reading| reading.cut.call.roster.buckets());
         let buckets = match &member.past.inherited {
             Unstated::None => Some(BTreeSet::from_iter(rosters.copied())),
             Unstated::In(_, inherited) => Some(rosters.chain(&inherited[..]).copied().collect()),
