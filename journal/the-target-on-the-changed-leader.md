@@ -47,7 +47,7 @@ Times are in seconds. The method and the limits are [those of the second run](wh
 
 The leader took 1.9 cores when calm, 3.1 in the storm and 4.1 in the restarts. It held 7.7 GiB when calm, and 11.2 GiB two minutes into the restarts. Sites exchanged 4.3 messages a second when calm, and 5.6 in the storm.
 
-VERDICT
+**The answers have no verdict.** The checker keeps the sums of every site that a fault names, which here is all 800. It had run for 25 minutes in 18 GiB when this was written.
 
 ## What stands in the way
 

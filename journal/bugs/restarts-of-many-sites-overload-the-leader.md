@@ -1,6 +1,6 @@
 # A restart of hundreds of sites overloads the leader
 
-Found by [a run at the target](../every-site-restarts.md) in which all 800 sites restarted, 20 every 8 s, with a million customers under ten rules.
+**Open.** Found by [a run at the target](../every-site-restarts.md) in which all 800 sites restarted, 20 every 8 s, with a million customers under ten rules.
 
 Up to about the 170th site, no rule was without a status for over 5.2 s. After that, slow rounds took 13 s at the median and up to 43 s. One slow rule had no status for 153 s, the rule with the 3 s deadline for 23 s, and the plain rule for 4.8 s.
 The leader's longest step grew steadily from 0.1 to 3 s, and its memory from 11 to 18 GiB. It was still behind 100 s after the last site.
