@@ -54,6 +54,12 @@ async fn a_preview_changes_nothing_and_agrees_with_its_rules_once_they_are_appli
             && preview[0]["cost"]["estimate"]["memory_bytes"].as_f64() > Some(1e6)
     );
 
+    // An edited rule is first judged at the last beat, which must not be older than the preview.
+    let is_past = async || {
+        let status = cluster.get(Node::Coordinator(0), "/v1/rules/errors").await?;
+        (status["checked_through_tick"].as_u64()? >= preview[0]["tick"].as_u64()?).then_some(())
+    };
+    wait_until("a beat has followed the preview", PATIENCE, is_past).await?;
     run(&cluster, &["apply"], &candidate)?;
     for found in preview.as_array().unwrap() {
         let path = format!("/v1/rules/{}", found["rule"].as_str().unwrap());
@@ -63,14 +69,9 @@ async fn a_preview_changes_nothing_and_agrees_with_its_rules_once_they_are_appli
         let firing = match found["by"] == json!([]) {
             true => Vec::from_iter(Some(status).filter(|it| it["status"] == "FIRING")),
             false => {
-                // The rule is FIRING as soon as any of its groups is, and the others may follow.
-                let has_all = async || {
-                    let list =
-                        cluster.get(Node::Coordinator(0), &format!("{path}/groups?limit=100000")).await?;
-                    let groups = list["groups"].as_array().unwrap().clone();
-                    (Some(groups.len() as u64) >= found["across"].as_u64()).then_some(groups)
-                };
-                wait_until("the groups that the preview found fire", PATIENCE, has_all).await?
+                let groups =
+                    cluster.get(Node::Coordinator(0), &format!("{path}/groups?limit=100000")).await.unwrap();
+                groups["groups"].as_array().unwrap().clone()
             }
         };
         assert!(found["proved"] == true && found["across"] == firing.len(), "{} fire: {found}", firing.len());
